@@ -1,0 +1,2 @@
+/** Workloads with checked answers, and peers to compare with. */
+package dev.meander.bench;

@@ -1,0 +1,2 @@
+/** The meander command. */
+package dev.meander.cli;

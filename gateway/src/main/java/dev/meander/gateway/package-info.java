@@ -1,0 +1,2 @@
+/** HTTP, Redis GEO and the live map, over the client. */
+package dev.meander.gateway;

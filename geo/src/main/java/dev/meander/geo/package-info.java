@@ -1,0 +1,2 @@
+/** Positions, distance, curve keys and coverings. */
+package dev.meander.geo;

@@ -1,0 +1,2 @@
+/** Scan-ready blocks of items in memory, and the searches over them. */
+package dev.meander.index;

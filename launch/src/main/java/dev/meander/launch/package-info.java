@@ -1,0 +1,2 @@
+/** Server and gateway processes, and local clusters of them. */
+package dev.meander.launch;

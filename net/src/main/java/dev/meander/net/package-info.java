@@ -1,0 +1,2 @@
+/** Real sockets, TLS and the event loop. */
+package dev.meander.net;

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.meander</groupId>
+    <artifactId>meander</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>meander-placement</artifactId>
+  <description>The planner: a pure function from cluster state to orders</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

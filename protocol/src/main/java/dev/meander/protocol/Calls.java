@@ -1,0 +1,166 @@
+package dev.meander.protocol;
+
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Requests and their replies, over one link per address. Every call gets exactly one reply, later, on the loop: the
+ * server's, or a failure that is {@code NOT_SENT} or {@code IN_DOUBT}.
+ */
+public final class Calls {
+    private static final long SWEEP_NANOS = 20_000_000;
+    private static final long RECONNECT_NANOS = 100_000_000;
+    private static final long SILENCE_NANOS = 3_000_000_000L;
+    private static final int MAX_UNSENT = 4096;
+
+    private final Loop loop;
+    private final Network network;
+    private final Map<String, Connection> connections = new HashMap<>();
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private long lastCall;
+    private long cluster;
+    private boolean sweeping;
+
+    private record Call(Connection connection, long deadlineNanos, Consumer<Message> onReply) {}
+
+    public Calls(Loop loop, Network network) {
+        this.loop = loop;
+        this.network = network;
+    }
+
+    /** Names the cluster in every later message. */
+    public void setCluster(long cluster) {
+        this.cluster = cluster;
+    }
+
+    public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        Connection connection = connection(address);
+        long id = ++lastCall;
+        if (!connection.offer(request.setCall(id).setCluster(cluster).build())) {
+            String reason = address + ": " + (connection.closed ? connection.reason : "too much is waiting to be sent");
+            loop.execute(() ->
+                    onReply.accept(Wire.failed(Failure.Code.NOT_SENT, reason).build()));
+            return;
+        }
+        calls.put(id, new Call(connection, loop.nanos() + timeoutNanos, onReply));
+        if (!sweeping) {
+            sweeping = true;
+            loop.schedule(SWEEP_NANOS, this::sweep);
+        }
+    }
+
+    /** Sends a message that wants no reply and may be lost. False if it was dropped here. */
+    public boolean send(String address, Message.Builder message) {
+        return connection(address).offer(message.setCluster(cluster).build());
+    }
+
+    /** Closes the link, if there is one; its calls fail. */
+    public void disconnect(String address) {
+        Connection connection = connections.get(address);
+        if (connection != null) {
+            connection.link.close();
+        }
+    }
+
+    private Connection connection(String address) {
+        Connection connection = connections.get(address);
+        if (connection == null || (connection.closed && loop.nanos() - connection.heardNanos > RECONNECT_NANOS)) {
+            connection = new Connection(address);
+            connections.put(address, connection);
+        }
+        return connection;
+    }
+
+    private void sweep() {
+        long now = loop.nanos();
+        List<Long> late = new ArrayList<>();
+        calls.forEach((id, call) -> {
+            if (call.deadlineNanos <= now) {
+                late.add(id);
+            }
+        });
+        late.forEach(id -> fail(id, "no reply in time"));
+        sweeping = !calls.isEmpty();
+        if (sweeping) {
+            loop.schedule(SWEEP_NANOS, this::sweep);
+        }
+    }
+
+    private void fail(long id, String reason) {
+        Call call = calls.remove(id);
+        if (call == null) {
+            return;
+        }
+        Connection connection = call.connection;
+        boolean unsent = connection.unsent.removeIf(message -> message.getCall() == id);
+        if (!connection.closed && loop.nanos() - connection.heardNanos > SILENCE_NANOS) {
+            // After a partition, a new connection recovers sooner than TCP's backed-off retransmission.
+            connection.link.close();
+        }
+        Failure.Code code = unsent ? Failure.Code.NOT_SENT : Failure.Code.IN_DOUBT;
+        call.onReply.accept(
+                Wire.failed(code, connection.address + ": " + reason).build());
+    }
+
+    private final class Connection implements Link.Handler {
+        final String address;
+        final Link link;
+        final List<Message> unsent = new ArrayList<>();
+        long heardNanos = loop.nanos();
+        boolean open;
+        boolean closed;
+        String reason = "";
+
+        Connection(String address) {
+            this.address = address;
+            this.link = network.connect(address, this);
+        }
+
+        boolean offer(Message message) {
+            if (closed || (open ? !link.writable() : unsent.size() >= MAX_UNSENT)) {
+                return false;
+            }
+            if (open) {
+                link.send(message);
+            } else {
+                unsent.add(message);
+            }
+            return true;
+        }
+
+        @Override
+        public void opened(Link link) {
+            open = true;
+            unsent.forEach(link::send);
+            unsent.clear();
+        }
+
+        @Override
+        public void received(Link link, Message reply) {
+            heardNanos = loop.nanos();
+            Call call = calls.remove(reply.getCall());
+            if (call != null) {
+                call.onReply.accept(reply);
+            }
+        }
+
+        @Override
+        public void closed(Link link, String reason) {
+            this.closed = true;
+            this.reason = reason;
+            heardNanos = loop.nanos();
+            calls.entrySet().stream()
+                    .filter(entry -> entry.getValue().connection == this)
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(id -> fail(id, reason));
+            unsent.clear();
+        }
+    }
+}

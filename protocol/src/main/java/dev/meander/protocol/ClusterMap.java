@@ -1,0 +1,157 @@
+package dev.meander.protocol;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.wire.MapReply;
+import dev.meander.wire.MapRequest;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one process has heard of the ranges and servers. Hints may come in any order: each key keeps the newest
+ * descriptor that ever covered it. Every change gets a position, so others can ask for only what is new.
+ */
+public final class ClusterMap {
+    private static final int PAGE = 2000;
+
+    /** The part of a range's span that no newer descriptor is known to cover. */
+    public record Route(Span span, RangeHint hint, long position) {
+        public RangeDescriptor range() {
+            return hint.getRange();
+        }
+    }
+
+    private record Listed(Server server, long position) {}
+
+    private final long feed;
+    private final TreeMap<Key, Route> routes = new TreeMap<>();
+    private final Map<Long, Listed> servers = new LinkedHashMap<>();
+    /** Each route's hint and each server, by the position of its last change. */
+    private final TreeMap<Long, Object> changes = new TreeMap<>();
+
+    private long position;
+
+    /** {@code feed} is random: it tells this map's positions from any other's. */
+    public ClusterMap(long feed) {
+        this.feed = feed;
+    }
+
+    /** Rises with every change. */
+    public long position() {
+        return position;
+    }
+
+    public @Nullable Route route(Key key) {
+        Map.Entry<Key, Route> entry = routes.floorEntry(key);
+        return entry != null && entry.getValue().span.contains(key) ? entry.getValue() : null;
+    }
+
+    /** The routes that overlap the span, in order; there may be gaps. A view, not to be kept or changed. */
+    public Collection<Route> routes(Span span) {
+        Route first = route(span.start());
+        return routes.subMap(first == null ? span.start() : first.span.start(), span.end())
+                .values();
+    }
+
+    public @Nullable Server server(long node) {
+        Listed listed = servers.get(node);
+        return listed == null ? null : listed.server;
+    }
+
+    public List<Server> servers() {
+        return servers.values().stream().map(Listed::server).toList();
+    }
+
+    public void learn(Server server) {
+        Listed old = servers.get(server.getId());
+        if (old == null || old.server.getRevision() < server.getRevision()) {
+            if (old != null) {
+                changes.remove(old.position);
+            }
+            servers.put(server.getId(), new Listed(server, ++position));
+            changes.put(position, server);
+        }
+    }
+
+    public void learn(RangeHint hint) {
+        Span span = Wire.span(hint.getRange());
+        if (span.isEmpty()) {
+            return;
+        }
+        Key from = span.start();
+        RangeHint best = hint;
+        List<Span> won = new ArrayList<>();
+        for (Route old : List.copyOf(routes(span))) {
+            long ahead = hint.getRange().getGeneration() - old.range().getGeneration();
+            boolean sameRange = old.range().getId() == hint.getRange().getId();
+            boolean newerLeader = sameRange && hint.getLeader() != 0 && hint.getTerm() > old.hint.getTerm();
+            if (ahead > 0) {
+                if (sameRange && !newerLeader) {
+                    best = withLeaderOf(old.hint, hint);
+                }
+                remove(old);
+                add(new Span(old.span.start(), span.start()), old.hint);
+                add(new Span(span.end(), old.span.end()), old.hint);
+            } else {
+                if (newerLeader) {
+                    remove(old);
+                    add(old.span, withLeaderOf(hint, old.hint));
+                }
+                won.add(new Span(from, old.span.start()));
+                from = old.span.end();
+            }
+        }
+        won.add(new Span(from, span.end()));
+        for (Span part : won) {
+            add(part, best);
+        }
+    }
+
+    public void learn(MapReply reply) {
+        reply.getServersList().forEach(this::learn);
+        reply.getRangesList().forEach(this::learn);
+    }
+
+    public MapReply changesSince(MapRequest request) {
+        MapReply.Builder reply = MapReply.newBuilder().setFeed(feed).setPosition(position);
+        long since = request.getFeed() == feed ? request.getPosition() : 0;
+        for (Map.Entry<Long, Object> change : changes.tailMap(since, false).entrySet()) {
+            if (change.getValue() instanceof Server server) {
+                reply.addServers(server);
+            } else {
+                reply.addRanges((RangeHint) change.getValue());
+            }
+            if (reply.getRangesCount() == PAGE) {
+                return reply.setPosition(change.getKey()).setMore(true).build();
+            }
+        }
+        return reply.build();
+    }
+
+    private static RangeHint withLeaderOf(RangeHint source, RangeHint hint) {
+        return hint.toBuilder()
+                .setLeader(source.getLeader())
+                .setTerm(source.getTerm())
+                .build();
+    }
+
+    private void add(Span span, RangeHint hint) {
+        if (!span.isEmpty()) {
+            routes.put(span.start(), new Route(span, hint, ++position));
+            changes.put(position, hint);
+        }
+    }
+
+    private void remove(Route route) {
+        routes.remove(route.span.start());
+        changes.remove(route.position);
+    }
+}

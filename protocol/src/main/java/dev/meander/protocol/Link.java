@@ -1,0 +1,34 @@
+package dev.meander.protocol;
+
+import dev.meander.wire.Message;
+
+/** One connection. Messages arrive in order and once, until it closes. Used only on its loop. */
+public interface Link {
+    /** What the other end has proved that it may do; each includes those before it. */
+    enum Access {
+        READ,
+        WRITE,
+        ADMIN,
+        PEER
+    }
+
+    /** Encodes the message before it returns, so the message may wrap a reused buffer. Does nothing once closed. */
+    void send(Message message);
+
+    /** False while too much waits to be sent. A link that was accepted reads nothing more meanwhile. */
+    boolean writable();
+
+    Access access();
+
+    void close();
+
+    /** Called on the loop, and never from inside a call to the link or the network. */
+    interface Handler {
+        default void opened(Link link) {}
+
+        void received(Link link, Message message);
+
+        /** Called once, also for a link that never opened. */
+        default void closed(Link link, String reason) {}
+    }
+}

@@ -1,0 +1,24 @@
+package dev.meander.protocol;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread that owns a server's or a client's state, with its clocks and randomness. Code that takes nothing
+ * else from the world runs unchanged in the simulator. Only {@link #execute} may be called from other threads.
+ */
+public interface Loop extends Executor {
+    /** Monotonic, and keeps running while the process is paused. Never negative. */
+    long nanos();
+
+    /** May jump either way: nothing's safety may rest on it. */
+    long wallMicros();
+
+    RandomGenerator random();
+
+    /** Runs the task after the input that has already been read, which is what lets work form batches. */
+    @Override
+    void execute(Runnable task);
+
+    void schedule(long delayNanos, Runnable task);
+}

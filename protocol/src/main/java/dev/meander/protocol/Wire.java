@@ -1,0 +1,59 @@
+package dev.meander.protocol;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.WireKey;
+import dev.meander.wire.WireSpan;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Conversions between messages and the types that code works with. */
+public final class Wire {
+    private Wire() {}
+
+    public static Key key(WireKey key) {
+        return new Key(key.getCell(), key.getHash());
+    }
+
+    public static WireKey of(Key key) {
+        return WireKey.newBuilder().setCell(key.cell()).setHash(key.hash()).build();
+    }
+
+    public static Span span(WireSpan span) {
+        return new Span(
+                new Key(span.getStartCell(), span.getStartHash()), new Key(span.getEndCell(), span.getEndHash()));
+    }
+
+    public static Span span(RangeDescriptor range) {
+        return span(range.getSpan());
+    }
+
+    public static WireSpan of(Span span) {
+        return WireSpan.newBuilder()
+                .setStartCell(span.start().cell())
+                .setStartHash(span.start().hash())
+                .setEndCell(span.end().cell())
+                .setEndHash(span.end().hash())
+                .build();
+    }
+
+    /** Every replica id of a group: voters first, learners last. */
+    public static Set<Long> replicas(Members members) {
+        Set<Long> all = new LinkedHashSet<>(members.getVotersList());
+        all.addAll(members.getOldVotersList());
+        all.addAll(members.getLearnersList());
+        return all;
+    }
+
+    public static Failure failure(Failure.Code code, String message) {
+        return Failure.newBuilder().setCode(code).setMessage(message).build();
+    }
+
+    public static Message.Builder failed(Failure.Code code, String message) {
+        return Message.newBuilder().setFailure(failure(code, message));
+    }
+}

@@ -1,0 +1,2 @@
+/** Consensus as a state machine without I/O. */
+package dev.meander.raft;

@@ -1,0 +1,59 @@
+package dev.meander.server.cluster;
+
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Loop;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.RangeLoad;
+import dev.meander.wire.Server;
+import java.util.Collection;
+import java.util.List;
+
+/** The node, as membership and placement see it. */
+public interface Host {
+    /** One replica on this node. The load's traffic is whole only on the leader. */
+    record LocalRange(RangeHint hint, boolean leading, RangeLoad load) {}
+
+    Loop loop();
+
+    Calls calls();
+
+    /** The node keeps its own replicas' descriptors in it, serves it to others, and saves its servers. */
+    ClusterMap map();
+
+    NodeConfig config();
+
+    /** This disk's id with the configured name, zone and address. */
+    Server self();
+
+    /** 0 until the node has founded or joined a cluster. */
+    long cluster();
+
+    void joined(long cluster);
+
+    /** Stops the node for good, with a message for the operator. */
+    void refuse(String reason);
+
+    /** Gives up this disk and its id; the node comes back empty. */
+    void rebuild(String reason);
+
+    /** False until peers have confirmed that this disk has not gone back in time. */
+    boolean confirmed();
+
+    boolean hasRoom();
+
+    List<LocalRange> ranges();
+
+    /** Does nothing unless this node leads the range. */
+    void execute(Order order);
+
+    boolean leadsControl();
+
+    /** The replicated list of servers; current only while this node leads the control range. */
+    Collection<Server> roster();
+
+    /** Proposes a new or changed server, which shows in the roster and the map if it commits. */
+    void enroll(Server server);
+}

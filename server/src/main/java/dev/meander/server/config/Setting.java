@@ -1,0 +1,61 @@
+package dev.meander.server.config;
+
+/** Every setting of a server, with its default and bounds. */
+public enum Setting {
+    RANGE_MAX_ITEMS(
+            "range.max-items",
+            100_000,
+            2,
+            10_000_000,
+            "Items past which a ground range splits; homes hold four times as many"),
+    RANGE_MAX_BYTES("range.max-bytes", 64 << 20, 1 << 10, 512 << 20, "Bytes past which a range splits"),
+    RANGE_HOT_WRITES("range.hot-writes", 4000, 1, 10_000_000, "Writes a second past which a range splits by load"),
+    RANGE_HOT_READ_MS(
+            "range.hot-read-ms",
+            300,
+            1,
+            100_000,
+            "Milliseconds of search a second, over all replicas, past which a range splits by load"),
+    REPLICAS_MIN("replicas.min", 3, 1, 3, "Replicas that a range needs before it serves; below 3 only for development"),
+    FOLLOWER_READS("reads.followers", 1, 0, 1, "1 lets any replica answer, 0 only the leader"),
+    TICK_MS("raft.tick-ms", 100, 10, 10_000, "Time between heartbeats"),
+    ELECTION_TICKS("raft.election-ticks", 6, 3, 1000, "Ticks without a leader before an election may start"),
+    LOG_KEEP_BYTES("raft.log-keep-bytes", 16 << 20, 0, 1 << 30, "Log that a range keeps for a replica that lags"),
+    LEASE_MS("lease.ms", 1600, 100, 60_000, "The term of a read lease"),
+    RETENTION_MS(
+            "notes.retention-ms",
+            30_000,
+            1000,
+            3_600_000,
+            "How long notes and receipts are kept; bounds a query's duration and a write's retries"),
+    CHECKPOINT_MS("checkpoint.ms", 500, 10, 60_000, "Time between checkpoints"),
+    MEMORY_MB("memory.mb", 0, 0, 1 << 24, "Memory for ranges, past which cold ones stay on disk; 0 for half the heap"),
+    SNAPSHOT_MB_PER_S("snapshot.mb-per-s", 64, 1, 100_000, "The rate at which one server sends copies of ranges"),
+    SNAPSHOT_CHUNK_BYTES("snapshot.chunk-bytes", 256 << 10, 64, 4 << 20, "The size of one piece of such a copy"),
+    WRITES_MAX_PENDING(
+            "writes.max-pending",
+            40_000,
+            1,
+            10_000_000,
+            "Writes in progress on one server, past which more are refused as overloaded"),
+    CONFIRM_MS(
+            "start.confirm-ms",
+            3000,
+            100,
+            600_000,
+            "How long a starting server waits for all its peers, before one per range will do");
+
+    public final String key;
+    public final long byDefault;
+    public final long min;
+    public final long max;
+    public final String meaning;
+
+    Setting(String key, long byDefault, long min, long max, String meaning) {
+        this.key = key;
+        this.byDefault = byDefault;
+        this.min = min;
+        this.max = max;
+        this.meaning = meaning;
+    }
+}

@@ -1,0 +1,40 @@
+package dev.meander.server.config;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The value of every {@link Setting}. */
+public final class Settings {
+    private final Map<Setting, Long> values = new EnumMap<>(Setting.class);
+
+    /** @throws IllegalArgumentException naming an unknown key or a value out of bounds */
+    public Settings(Map<String, String> given) {
+        given.forEach((key, text) -> {
+            Setting setting = Arrays.stream(Setting.values())
+                    .filter(known -> known.key.equals(key))
+                    .findAny()
+                    .orElseThrow(() -> new IllegalArgumentException("unknown setting " + key + "; the settings are "
+                            + Arrays.stream(Setting.values())
+                                    .map(known -> known.key)
+                                    .toList()));
+            Long value = Longs.tryParse(text);
+            if (value == null || value < setting.min || value > setting.max) {
+                throw new IllegalArgumentException(
+                        key + " must be a whole number from " + setting.min + " to " + setting.max + ", not " + text);
+            }
+            values.put(setting, value);
+        });
+    }
+
+    public long get(Setting setting) {
+        Long value = values.get(setting);
+        return value == null ? setting.byDefault : value;
+    }
+
+    /** For the settings that are milliseconds. */
+    public long nanos(Setting setting) {
+        return get(setting) * 1_000_000;
+    }
+}

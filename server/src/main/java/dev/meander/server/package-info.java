@@ -1,0 +1,2 @@
+/** One server: replicas, leases, homes, ground and control. */
+package dev.meander.server;

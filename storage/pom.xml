@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.meander</groupId>
+    <artifactId>meander</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>meander-storage</artifactId>
+  <description>The log and the checkpoint store of one server</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <version>11.8.1</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,43 @@
+package dev.meander.storage;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+
+/**
+ * All that a server keeps: one checkpoint, and a log of the batches appended since. Calls are made on the server's
+ * loop and never block; callbacks run on it later. While the disk is full, work waits and is tried again. After any
+ * other failure, a failed sync above all, no callback runs again and the disk's owner is told.
+ */
+public interface Disk {
+    /** The checkpoint's records by id, and the batches after it, oldest first. All empty on a new disk. */
+    record Recovered(SortedMap<Long, byte[]> records, List<byte[]> batches) {}
+
+    /** Takes rows in key order. May run on another thread, and may keep the arrays. */
+    interface RowReader {
+        void row(Key key, byte[] name, byte[] value);
+    }
+
+    /** Called once, before anything else. */
+    Recovered recover();
+
+    /** Batches are numbered from 1 over the life of the disk. This is the last one that is safe. */
+    long syncedBatches();
+
+    /** Adds a batch to the log. Callbacks run in order, each once its batch is safe from a loss of power. */
+    void append(byte[] batch, Runnable synced);
+
+    /**
+     * Applies the changes, wholly or not at all, and with them retires every batch appended so far. Checkpoints take
+     * effect in order. The callback runs once this one is safe from a loss of power.
+     */
+    void checkpoint(Changes changes, Runnable durable);
+
+    /** Reads the span as the checkpoints asked for so far leave it, untouched by later ones. */
+    <T extends RowReader> void read(Span span, T reader, Consumer<T> done);
+
+    /** False while free space is below the reserve, or work is waiting for space. */
+    boolean hasRoom();
+}

@@ -1,0 +1,2 @@
+/** Import and export of files. */
+package dev.meander.transfer;
