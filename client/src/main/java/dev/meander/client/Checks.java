@@ -1,0 +1,55 @@
+package dev.meander.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.meander.protocol.ItemName;
+
+/** Refuses bad input before anything is sent. */
+final class Checks {
+    private Checks() {}
+
+    static ItemName name(String layer, String id) {
+        return ItemName.of(layer(layer), text("id", id, ItemName.MAX_ID_BYTES));
+    }
+
+    static byte[] layer(String layer) {
+        return text("layer", layer, ItemName.MAX_LAYER_BYTES);
+    }
+
+    static void position(double lat, double lon) {
+        if (!(Math.abs(lat) <= 90)) {
+            throw invalid("latitude must be from -90 to 90, not " + lat);
+        }
+        if (!(Math.abs(lon) <= 180)) {
+            throw invalid("longitude must be from -180 to 180, not " + lon);
+        }
+    }
+
+    static void size(String what, int bytes, int limit) {
+        if (bytes > limit) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE, what + " is " + bytes + " bytes, over the limit of " + limit + " bytes");
+        }
+    }
+
+    static MeanderException invalid(String message) {
+        return new MeanderException(ErrorCode.INVALID, message);
+    }
+
+    private static byte[] text(String what, String text, int limit) {
+        if (text.isEmpty()) {
+            throw invalid(what + " must not be empty");
+        }
+        // Encoding would turn an unpaired surrogate into '?', and so two names into one.
+        for (int i = 0; i < text.length(); ) {
+            int point = text.codePointAt(i);
+            if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+                throw invalid(what + " is not valid Unicode: it has an unpaired surrogate at index " + i);
+            }
+            i += Character.charCount(point);
+        }
+        byte[] bytes = text.getBytes(UTF_8);
+        size(what, bytes.length, limit);
+        return bytes;
+    }
+}

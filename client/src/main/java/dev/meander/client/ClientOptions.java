@@ -1,0 +1,65 @@
+package dev.meander.client;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How a client behaves.
+ *
+ * @param servers {@code host:port} of one or more servers; the client learns the rest from them
+ * @param timeout how long one call, or one page of a stream, may take
+ * @param maxReads searches and gets in progress, past which more fail as overloaded
+ * @param maxWrites writes in progress or waiting, past which more fail as overloaded
+ * @param pageBytes about how much one reply of a large answer holds
+ * @param hedging whether a slow search also asks another replica
+ */
+public record ClientOptions(
+        List<String> servers, Duration timeout, int maxReads, int maxWrites, int pageBytes, boolean hedging) {
+    public ClientOptions {
+        servers = List.copyOf(servers);
+        if (servers.isEmpty()) {
+            throw Checks.invalid("give at least one server, as host:port");
+        }
+        for (String server : servers) {
+            if (!server.matches("\\S+:\\d{1,5}")) {
+                throw Checks.invalid("a server's address is host:port, not '" + server + "'");
+            }
+        }
+        if (timeout.isNegative() || timeout.isZero() || timeout.toDays() > 0) {
+            throw Checks.invalid("the timeout must be above zero and under a day, not " + timeout);
+        }
+        if (maxReads < 1 || maxWrites < 1 || pageBytes < 1) {
+            throw Checks.invalid("maxReads, maxWrites and pageBytes must be positive");
+        }
+    }
+
+    /** The defaults, for addresses separated by commas. */
+    public static ClientOptions of(String servers) {
+        return of(Arrays.stream(servers.split(",", -1)).map(String::strip).toList());
+    }
+
+    public static ClientOptions of(List<String> servers) {
+        return new ClientOptions(servers, Duration.ofSeconds(10), 16_384, 500_000, 256 << 10, true);
+    }
+
+    public ClientOptions withTimeout(Duration timeout) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+    }
+
+    public ClientOptions withMaxReads(int maxReads) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+    }
+
+    public ClientOptions withMaxWrites(int maxWrites) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+    }
+
+    public ClientOptions withPageBytes(int pageBytes) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+    }
+
+    public ClientOptions withHedging(boolean hedging) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+    }
+}

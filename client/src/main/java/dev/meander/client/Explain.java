@@ -1,0 +1,17 @@
+package dev.meander.client;
+
+import dev.meander.geo.Span;
+import java.util.List;
+
+/**
+ * How a search ran.
+ *
+ * @param ranges the ids of the ranges that it read
+ * @param servers the name of every server contacted, hedges and retries included
+ * @param covering the keys that cover its area
+ * @param requests how many requests it sent
+ * @param hedges how many of those were hedges
+ * @param chases how many moving items it had to follow
+ */
+public record Explain(
+        List<Long> ranges, List<String> servers, List<Span> covering, int requests, int hedges, int chases) {}
