@@ -1,0 +1,90 @@
+package dev.meander.raft;
+
+import dev.meander.wire.RaftMessage.Type;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One attempt to gather votes, or pre-votes. It asks again each tick, so one refusal or loss costs no time-out. */
+final class Election {
+    enum Kind {
+        /** Asks whether a vote would be granted, without disturbing any term. */
+        PRE_VOTE,
+        VOTE,
+        /** A vote that is granted even by those who have a live leader. */
+        TRANSFER
+    }
+
+    private static final int YIELD_TICKS = 2;
+
+    private final Kind kind;
+    private final long self;
+    private final Log log;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final List<Long> granted = new ArrayList<>();
+    private boolean askDue = true;
+    private boolean yielded;
+    private int pausedTicks;
+
+    Election(Kind kind, long self, Log log, Ledger ledger, Outbox outbox) {
+        this.kind = kind;
+        this.self = self;
+        this.log = log;
+        this.ledger = ledger;
+        this.outbox = outbox;
+    }
+
+    boolean isPreVote() {
+        return kind == Kind.PRE_VOTE;
+    }
+
+    /** The term that is sought. */
+    long term() {
+        return ledger.term() + (isPreVote() ? 1 : 0);
+    }
+
+    List<Long> granted() {
+        return granted;
+    }
+
+    void grant(long voter) {
+        if (pausedTicks == 0 && !granted.contains(voter)) {
+            granted.add(voter);
+        }
+    }
+
+    boolean won() {
+        return log.quorum().agrees(voter -> voter == self || granted.contains(voter));
+    }
+
+    /** Lets a rival that timed out at the same moment go first. Only once, since the rival may be unable to win. */
+    void yieldToRival() {
+        if (isPreVote() && !yielded) {
+            yielded = true;
+            pausedTicks = YIELD_TICKS;
+            granted.clear();
+        }
+    }
+
+    void tick() {
+        pausedTicks = Math.max(0, pausedTicks - 1);
+        askDue = pausedTicks == 0;
+    }
+
+    void flush(Output output) {
+        // Unsynced, a candidate could restart with a shorter log, seek the same term and collect the earlier votes.
+        if (!askDue || !(isPreVote() || ledger.termIsDurable())) {
+            return;
+        }
+        askDue = false;
+        for (long replica : log.quorum().everyone()) {
+            if (replica != self && log.quorum().isVoter(replica) && !granted.contains(replica)) {
+                output.send(outbox.message(isPreVote() ? Type.PRE_VOTE : Type.VOTE, replica)
+                        .setTerm(term())
+                        .setIndex(log.last())
+                        .setLogTerm(log.lastTerm())
+                        .setTransfer(kind == Kind.TRANSFER));
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.meander.raft;
+
+import dev.meander.wire.LogEntry;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.RaftMessage.Type;
+
+/**
+ * Follows one leader for one term. Appends and heartbeats both name the entry that they follow, so a heartbeat finds a
+ * lost append and its reply repeats a lost acknowledgement.
+ *
+ * <p>An acceptance has in {@code hint} how far the logs agree, and in {@code index} how much of that is synced. A
+ * rejection has in {@code index} the entry that was missing, and in {@code hint} and {@code log_term} one to try.
+ */
+final class Follower {
+    private final long leader;
+    private final Log log;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private long matched;
+    private long acknowledged;
+    private boolean owesAcknowledgement;
+    private long leaderCommit;
+    private long round;
+
+    Follower(long leader, Log log, Ledger ledger, Outbox outbox) {
+        this.leader = leader;
+        this.log = log;
+        this.ledger = ledger;
+        this.outbox = outbox;
+    }
+
+    long leader() {
+        return leader;
+    }
+
+    /** The newest round heard of. A leader starts a new one when it gives up a transfer. */
+    long round() {
+        return round;
+    }
+
+    void onHeartbeat(RaftMessage heartbeat) {
+        round = Math.max(round, heartbeat.getRound());
+        RaftMessage.Builder reply = outbox.queue(Type.HEARTBEAT_REPLY, leader).setRound(heartbeat.getRound());
+        if (accept(heartbeat)) {
+            reply.setHint(matched).setIndex(synced());
+        } else {
+            reject(heartbeat, reply);
+        }
+    }
+
+    /** An append without entries only brings the commit index, and draws no reply. */
+    void onAppend(RaftMessage append) {
+        boolean accepted = accept(append);
+        if (append.getEntriesCount() == 0) {
+            return;
+        }
+        if (accepted) {
+            owesAcknowledgement = true;
+        } else {
+            reject(append, outbox.queue(Type.APPEND_REPLY, leader));
+        }
+    }
+
+    void flush(Output output) {
+        if (!owesAcknowledgement) {
+            return;
+        }
+        long synced = synced();
+        if (synced == matched || synced > acknowledged) {
+            acknowledged = synced;
+            owesAcknowledgement = synced < matched;
+            output.send(
+                    outbox.message(Type.APPEND_REPLY, leader).setHint(matched).setIndex(synced));
+        }
+    }
+
+    // Until the term is synced, a restart could let an older leader overwrite what was acknowledged.
+    private long synced() {
+        return ledger.termIsDurable() ? Math.min(matched, ledger.durable()) : 0;
+    }
+
+    private boolean accept(RaftMessage message) {
+        leaderCommit = Math.max(leaderCommit, message.getCommit());
+        long index = message.getIndex();
+        // The base is committed, but it may have come in a snapshot from a later term than this leader's.
+        if (index < log.base() ? matched < log.base() : !log.holds(index, message.getLogTerm())) {
+            return false;
+        }
+        for (LogEntry entry : message.getEntriesList()) {
+            index++;
+            if (index > log.base() && !log.holds(index, entry.getTerm())) {
+                if (index <= log.commit()) {
+                    throw new IllegalStateException("the leader contradicts committed entry " + index);
+                }
+                if (index <= log.last()) {
+                    ledger.truncateAfter(index - 1);
+                }
+                log.append(entry);
+            }
+        }
+        matched = Math.max(matched, index);
+        log.commitTo(Math.min(leaderCommit, matched));
+        return true;
+    }
+
+    private void reject(RaftMessage message, RaftMessage.Builder reply) {
+        long hint = Math.max(log.base(), log.lastPossibleMatch(message.getIndex(), message.getLogTerm()));
+        reply.setRejected(true).setIndex(message.getIndex()).setHint(hint).setLogTerm(log.termAt(hint));
+    }
+}

@@ -1,0 +1,249 @@
+package dev.meander.raft;
+
+import dev.meander.wire.LogEntry;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.RaftMessage.Type;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Leads for one term: replicates, commits, confirms rounds and hands over. */
+final class Leader {
+    static final long MAX_APPEND_BYTES = 1 << 20;
+
+    private final long self;
+    private final Log log;
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final int electionTicks;
+    private final long termStart;
+    private Progress[] followers = {};
+    private long tick;
+    private boolean heartbeatDue;
+    private long round;
+    private long confirmed;
+    private @Nullable Progress successor;
+    private long transferDeadline;
+    private boolean handOverDue;
+    private boolean retiring;
+    private boolean finished;
+
+    Leader(long self, Log log, Ledger ledger, Outbox outbox, int electionTicks, long round, List<Long> electors) {
+        this.self = self;
+        this.log = log;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        this.electionTicks = electionTicks;
+        this.round = round;
+        trackMembers(log.last());
+        for (Progress follower : followers) {
+            if (electors.contains(follower.replica)) {
+                follower.heardTick = tick;
+            }
+        }
+        termStart = append(LogEntry.newBuilder());
+    }
+
+    long termStart() {
+        return termStart;
+    }
+
+    long round() {
+        return round;
+    }
+
+    long confirmed() {
+        return confirmed;
+    }
+
+    boolean transferring() {
+        return successor != null;
+    }
+
+    /** Whether it has lost its quorum or its membership, and must step down. */
+    boolean finished() {
+        return finished;
+    }
+
+    long match(long replica) {
+        return valueOf(replica, ledger.durable(), Progress::match);
+    }
+
+    boolean isActive(long replica) {
+        Progress follower = find(replica);
+        return replica == self || (follower != null && tick - follower.heardTick < electionTicks);
+    }
+
+    boolean needsSnapshot(long replica) {
+        Progress follower = find(replica);
+        return follower != null && follower.previous() < log.base();
+    }
+
+    void snapshotSent(long replica, long index) {
+        Progress follower = find(replica);
+        if (follower != null && index > follower.match()) {
+            follower.probeFrom(Math.min(index, log.last()));
+            heartbeatDue = true;
+        }
+    }
+
+    long append(LogEntry.Builder entry) {
+        long index = log.append(entry.setTerm(ledger.term()).build());
+        if (entry.hasMembers()) {
+            // A new member starts with nothing, so it can be sent its snapshot without a probe.
+            trackMembers(0);
+        }
+        return index;
+    }
+
+    long confirm() {
+        round++;
+        heartbeatDue = true;
+        countRounds();
+        return round;
+    }
+
+    void transferTo(long replica) {
+        Progress target = find(replica);
+        if (target != null && successor == null && log.quorum().isVoter(replica)) {
+            successor = target;
+            transferDeadline = tick + electionTicks;
+            handOverDue = true;
+        }
+    }
+
+    void tick() {
+        tick++;
+        heartbeatDue = true;
+        handOverDue = true;
+        if (successor != null && tick >= transferDeadline) {
+            successor = null;
+            // The target ignores an order to campaign from an earlier round.
+            round++;
+            finished |= retiring;
+        }
+        LongPredicate activeOrNew = replica ->
+                tick - valueOf(replica, tick, each -> Math.max(each.heardTick, each.addedTick)) < electionTicks;
+        finished |= !log.quorum().agrees(activeOrNew);
+    }
+
+    void onReply(RaftMessage reply) {
+        Progress follower = find(reply.getFrom());
+        if (follower == null) {
+            return;
+        }
+        follower.heardTick = tick;
+        if (reply.getRound() > follower.round) {
+            follower.round = reply.getRound();
+            countRounds();
+        }
+        if (!reply.getRejected()) {
+            follower.accepted(reply.getHint(), reply.getIndex());
+            if (follower.match() > log.commit()) {
+                advanceCommit();
+            }
+        } else if (follower.isNews(reply.getIndex(), reply.getHint())) {
+            follower.probeFrom(log.lastPossibleMatch(reply.getHint(), reply.getLogTerm()));
+        }
+    }
+
+    void advanceCommit() {
+        long index = log.quorum().reached(this::match);
+        // An earlier term's entry may be on a majority and still be overwritten.
+        if (index >= termStart) {
+            log.commitTo(index);
+            if (!retiring && log.membersCommitted() && !log.quorum().isVoter(self)) {
+                retire();
+            }
+        }
+    }
+
+    void flush(Output output) {
+        // Only a sole voter leads before its term is synced. It could restart and use the term for other entries.
+        if (!ledger.termIsDurable()) {
+            return;
+        }
+        for (Progress follower : followers) {
+            while (follower.previous() >= log.base() && follower.previous() < log.last() && follower.mayAppend()) {
+                sendEntries(follower, output);
+            }
+            if (heartbeatDue) {
+                output.send(messageTo(follower, Type.HEARTBEAT).setRound(round));
+            } else if (follower.commitSent < log.commit() && !follower.probing() && follower.previous() >= log.base()) {
+                output.send(messageTo(follower, Type.APPEND));
+            }
+        }
+        heartbeatDue = false;
+        if (successor != null && handOverDue && successor.match() == log.last()) {
+            handOverDue = false;
+            finished |= retiring;
+            output.send(outbox.message(Type.CAMPAIGN_NOW, successor.replica).setRound(round));
+        }
+    }
+
+    private void sendEntries(Progress follower, Output output) {
+        RaftMessage.Builder append = messageTo(follower, Type.APPEND);
+        long after = follower.previous();
+        long index = after;
+        do {
+            append.addEntries(log.entry(++index));
+        } while (index < log.last() && log.bytes(after, index + 1) <= MAX_APPEND_BYTES);
+        follower.sent(index, log.bytes(after, index));
+        output.send(append);
+    }
+
+    private RaftMessage.Builder messageTo(Progress follower, Type type) {
+        long previous = Math.max(follower.previous(), log.base());
+        follower.commitSent = log.commit();
+        return outbox.message(type, follower.replica)
+                .setIndex(previous)
+                .setLogTerm(log.termAt(previous))
+                .setCommit(log.commit());
+    }
+
+    /** Its own removal has committed. Handing over spares the group an election time-out. */
+    private void retire() {
+        retiring = true;
+        Progress best = null;
+        for (Progress follower : followers) {
+            if (log.quorum().isVoter(follower.replica) && (best == null || follower.match() > best.match())) {
+                best = follower;
+            }
+        }
+        if (best != null) {
+            transferTo(best.replica);
+        }
+    }
+
+    private void countRounds() {
+        confirmed = Math.max(confirmed, log.quorum().reached(replica -> valueOf(replica, round, each -> each.round)));
+    }
+
+    private void trackMembers(long previousOfNew) {
+        followers = log.quorum().everyone().stream()
+                .filter(replica -> replica != self)
+                .map(replica -> {
+                    Progress known = find(replica);
+                    return known != null ? known : new Progress(replica, previousOfNew, tick);
+                })
+                .toArray(Progress[]::new);
+    }
+
+    private long valueOf(long replica, long own, ToLongFunction<Progress> theirs) {
+        if (replica == self) {
+            return own;
+        }
+        Progress follower = find(replica);
+        return follower == null ? 0 : theirs.applyAsLong(follower);
+    }
+
+    private @Nullable Progress find(long replica) {
+        for (Progress follower : followers) {
+            if (follower.replica == replica) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.meander.raft;
+
+import dev.meander.wire.RaftMessage;
+import java.util.ArrayDeque;
+
+/** Addresses messages, and keeps the replies that need no sync until the next flush. */
+final class Outbox {
+    // Reached only while the owner holds flush back. Raft recovers from any lost message.
+    private static final int MAX_QUEUED = 256;
+
+    private final long range;
+    private final long self;
+    private final Ledger ledger;
+    private final ArrayDeque<RaftMessage.Builder> queued = new ArrayDeque<>();
+
+    Outbox(long range, long self, Ledger ledger) {
+        this.range = range;
+        this.self = self;
+        this.ledger = ledger;
+    }
+
+    RaftMessage.Builder message(RaftMessage.Type type, long to) {
+        return RaftMessage.newBuilder()
+                .setType(type)
+                .setRange(range)
+                .setFrom(self)
+                .setTo(to)
+                .setTerm(ledger.term());
+    }
+
+    /** Returns the queued message, for the caller to fill in. */
+    RaftMessage.Builder queue(RaftMessage.Type type, long to) {
+        if (queued.size() == MAX_QUEUED) {
+            queued.removeFirst();
+        }
+        RaftMessage.Builder message = message(type, to);
+        queued.add(message);
+        return message;
+    }
+
+    void flush(Output output) {
+        while (!queued.isEmpty()) {
+            output.send(queued.removeFirst());
+        }
+    }
+}
