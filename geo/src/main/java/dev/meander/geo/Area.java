@@ -1,0 +1,14 @@
+package dev.meander.geo;
+
+import java.util.List;
+
+/** A piece of the globe to search. Its edge is inside. */
+public sealed interface Area permits Circle, Box {
+    boolean contains(double lat, double lon);
+
+    /** Sorted spans, no two touching, that hold the key of every position in the area. */
+    List<Span> covering();
+
+    /** True if the span can hold a position in the area; false if it clearly cannot. Tighter than the covering. */
+    boolean meets(Span span);
+}

@@ -1,0 +1,162 @@
+package dev.meander.geo;
+
+import com.google.common.geometry.S1Angle;
+import com.google.common.geometry.S2Cap;
+import com.google.common.geometry.S2Cell;
+import com.google.common.geometry.S2CellId;
+import com.google.common.geometry.S2Point;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** All positions within a great-circle distance of a centre. Immutable. */
+public final class Circle implements Area {
+    private final double lat;
+    private final double lon;
+    private final double radiusMeters;
+    private final double cosLat;
+    private final S2Point centre;
+    // A race only computes the same immutable list twice.
+    private @Nullable List<Span> covering;
+
+    public Circle(double lat, double lon, double radiusMeters) {
+        Geo.checkPosition(lat, lon);
+        Geo.checkRadius(radiusMeters);
+        this.lat = lat;
+        this.lon = lon;
+        this.radiusMeters = radiusMeters;
+        this.cosLat = Degrees.cos(lat);
+        this.centre = Geo.point(lat, lon);
+    }
+
+    public double lat() {
+        return lat;
+    }
+
+    public double lon() {
+        return lon;
+    }
+
+    public double radiusMeters() {
+        return radiusMeters;
+    }
+
+    public Circle withRadius(double meters) {
+        return meters == radiusMeters ? this : new Circle(lat, lon, meters);
+    }
+
+    /** The leaf cell of the centre. */
+    public long cell() {
+        return S2CellId.fromPoint(centre).id() >>> 1;
+    }
+
+    /** Exactly {@link Geo#distanceMeters} from the centre. */
+    public double distanceMeters(double toLat, double toLon) {
+        return Geo.distanceMeters(lat, toLat, cosLat * Degrees.cos(toLat), toLon - lon);
+    }
+
+    @Override
+    public boolean contains(double atLat, double atLon) {
+        return distanceMeters(atLat, atLon) <= radiusMeters;
+    }
+
+    @Override
+    public List<Span> covering() {
+        List<Span> spans = covering;
+        if (spans == null) {
+            double angle = (radiusMeters + slack(radiusMeters)) / Geo.EARTH_RADIUS_METERS;
+            if (angle <= Coverings.MAX_GRID_RADIANS) {
+                spans = Coverings.grid(centre, angle);
+            } else if (angle < Math.PI) {
+                spans = Coverings.of(S2Cap.fromAxisAngle(centre, S1Angle.radians(angle)));
+            } else {
+                spans = List.of(Span.GROUND);
+            }
+            covering = spans;
+        }
+        return spans;
+    }
+
+    @Override
+    public boolean meets(Span span) {
+        LeafRun leaves = LeafRun.of(span);
+        if (leaves.contains(cell())) {
+            return true;
+        }
+        for (Span covered : covering()) {
+            if (covered.overlaps(span)
+                    && LeafRun.of(covered.intersect(span)).anyCell(cell -> minDistance(cell) <= radiusMeters, 0)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * No position in the span is nearer to the centre than this, whatever the radius. It falls short by at most a
+     * millimetre and one part in ten million. Infinite for a span with no ground.
+     */
+    public double minDistanceMeters(Span span) {
+        LeafRun leaves = LeafRun.of(span);
+        return leaves.contains(cell()) ? 0 : leaves.min(this::minDistance);
+    }
+
+    /** No position in the box, which must not cross the antimeridian, is nearer than this. Tight for small boxes. */
+    public double minDistanceMeters(double south, double west, double north, double east) {
+        double latGap = lat < south ? south - lat : lat > north ? lat - north : 0;
+        double lonGap = 0;
+        if (lon < west || lon > east) {
+            double eastward = west - lon + (lon > east ? 360 : 0);
+            double westward = lon - east + (lon < west ? 360 : 0);
+            lonGap = eastward < westward ? eastward : westward;
+        }
+        double y = Degrees.sin(latGap / 2);
+        double x = Degrees.sin(lonGap / 2);
+        double meters = Geo.arcMeters(y * y + cosLat * Degrees.cos(north > -south ? north : south) * x * x);
+        return meters - slack(meters);
+    }
+
+    /** A radius that certainly keeps a circle about this centre inside the span. Cheap and not tight; may be 0. */
+    public double clearanceMeters(Span span) {
+        long leaf = cell();
+        long from = span.start().cell() + (span.start().hash() == 0 ? 0 : 1);
+        long to = span.end().cell();
+        if (leaf < from || leaf >= to) {
+            return 0;
+        }
+        // The largest cell around the centre that holds neither the leaf before the span nor the leaf after it.
+        int differing =
+                63 - Math.max(Long.numberOfLeadingZeros(leaf ^ (from - 1)), Long.numberOfLeadingZeros(leaf ^ to));
+        S2Cell inside = new S2Cell(Cells.leaf(leaf).parent(Math.max(0, S2CellId.MAX_LEVEL - differing / 2)));
+        double meters = Geo.arcMeters(inside.getBoundaryDistance(centre).getLength2() / 4);
+        return Math.max(0, meters - 4 * slack(meters));
+    }
+
+    private double minDistance(S2Cell cell) {
+        double meters = Geo.arcMeters(cell.getDistance(centre).getLength2() / 4);
+        return Math.max(0, meters - slack(meters));
+    }
+
+    /** More than any rounding error in a bound. Chords are worst at the antipode, where they lose about 0.3 m. */
+    private static double slack(double meters) {
+        return 1e-4 + 5e-8 * meters;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Circle circle
+                && Double.compare(lat, circle.lat) == 0
+                && Double.compare(lon, circle.lon) == 0
+                && Double.compare(radiusMeters, circle.radiusMeters) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(lat, lon, radiusMeters);
+    }
+
+    @Override
+    public String toString() {
+        return radiusMeters + " m around " + lat + ", " + lon;
+    }
+}

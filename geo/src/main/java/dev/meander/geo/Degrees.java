@@ -1,0 +1,39 @@
+package dev.meander.geo;
+
+/**
+ * Sine and cosine of degrees. {@link Math}'s may differ in the last bit from one processor to the next, which would
+ * let two machines disagree on an item's cell or on the rim; and neither it nor {@link StrictMath} gives exactly 0 at
+ * a pole or at 180 degrees.
+ */
+public final class Degrees {
+    private Degrees() {}
+
+    public static double sin(double degrees) {
+        double quarters = Math.rint(degrees * (1.0 / 90));
+        return sin((int) quarters, degrees - 90 * quarters);
+    }
+
+    public static double cos(double degrees) {
+        double quarters = Math.rint(degrees * (1.0 / 90));
+        return sin((int) quarters + 1, degrees - 90 * quarters);
+    }
+
+    /** Within 45 degrees of a quarter turn, these Taylor series are right to the last bit or two. */
+    private static double sin(int quarters, double rest) {
+        double x = Math.toRadians(rest);
+        double z = x * x;
+        double z2 = z * z;
+        double value;
+        if ((quarters & 1) == 0) {
+            double low = -1.0 / 6 + z * (1.0 / 120) + z2 * (-1.0 / 5040 + z * (1.0 / 362880));
+            double high = -1.0 / 39916800 + z * (1.0 / 6227020800L) - z2 * (1.0 / 1307674368000L);
+            value = x + x * z * (low + z2 * z2 * high);
+        } else {
+            double low = -0.5 + z * (1.0 / 24) + z2 * (-1.0 / 720 + z * (1.0 / 40320));
+            double high =
+                    -1.0 / 3628800 + z * (1.0 / 479001600) + z2 * (-1.0 / 87178291200L + z * (1.0 / 20922789888000L));
+            value = 1 + z * (low + z2 * z2 * high);
+        }
+        return (quarters & 2) == 0 ? value : -value;
+    }
+}

@@ -1,0 +1,4 @@
+package dev.meander.geo;
+
+/** Degrees. */
+public record Position(double lat, double lon) {}
