@@ -1,0 +1,56 @@
+package dev.meander.launch;
+
+import dev.meander.client.ClientOptions;
+import dev.meander.client.MeanderClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a cluster, as a picocli mixin. */
+public final class ClusterOptions {
+    @Option(names = "--cluster", paramLabel = "DIR", description = "The folder of a local cluster.")
+    private @Nullable Path dir;
+
+    @Option(
+            names = "--join",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Some servers of any cluster. Default: $MEANDER_JOIN.")
+    private List<String> join = List.of();
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long one call may take. Default: 10.")
+    private double timeoutSeconds = 10;
+
+    /** Whether any cluster was named. */
+    public boolean given() {
+        return dir != null || !join.isEmpty() || System.getenv("MEANDER_JOIN") != null;
+    }
+
+    /** The cluster, if it was named by its folder. */
+    public Optional<LocalCluster> local() {
+        return Optional.ofNullable(dir).map(LocalCluster::open);
+    }
+
+    public ClientOptions clientOptions() {
+        if (!given() || (dir != null && !join.isEmpty())) {
+            throw new IllegalArgumentException("name the cluster with either --cluster DIR or --join HOST:PORT,...");
+        }
+        List<String> servers = local().map(LocalCluster::addresses).orElse(join);
+        ClientOptions options =
+                servers.isEmpty() ? ClientOptions.of(System.getenv("MEANDER_JOIN")) : ClientOptions.of(servers);
+        return options.withTimeout(Duration.ofMillis((long) (timeoutSeconds * 1000)));
+    }
+
+    /** A new client, which the caller closes. */
+    public MeanderClient connect() {
+        return connect(clientOptions());
+    }
+
+    /** A new client with the credentials given, and options changed from {@link #clientOptions}. */
+    public MeanderClient connect(ClientOptions options) {
+        return MeanderClient.connect(options);
+    }
+}

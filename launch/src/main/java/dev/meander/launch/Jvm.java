@@ -1,0 +1,81 @@
+package dev.meander.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Starts JVMs on this one's class path, and finds them again from another command. */
+final class Jvm {
+    private static final String MARK = "-Dmeander.process=";
+
+    private Jvm() {}
+
+    /**
+     * The process gets a session of its own, so that it outlives this one and its terminal.
+     *
+     * @param mark what {@link #find} knows it by
+     * @param prefix a command that executes the rest of its arguments in its own place, as {@code taskset} does
+     * @param sharers how many such processes share the machine's memory
+     */
+    static Process start(String mark, List<String> prefix, int sharers, Class<?> main, List<String> args, Path log) {
+        try {
+            List<String> command = new ArrayList<>();
+            command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+            command.addAll(prefix);
+            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+            // First, because only the start of another process's command line can be read.
+            command.add(MARK + mark);
+            command.addAll(flags("common.flags"));
+            command.addAll(flags("server.flags"));
+            command.add("-Xmx" + heapMegabytes(sharers) + "m");
+            command.add("-XX:ErrorFile=" + log + ".crash");
+            command.addAll(Splitter.on(CharMatcher.whitespace())
+                    .omitEmptyStrings()
+                    .splitToList(System.getenv().getOrDefault("MEANDER_SERVER_OPTS", "")));
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+            command.addAll(args);
+            Files.createDirectories(log.getParent());
+            return new ProcessBuilder(command)
+                    .redirectInput(new File("/dev/null"))
+                    .redirectErrorStream(true)
+                    .redirectOutput(Redirect.appendTo(log.toFile()))
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Empty if the process has ended, whoever has its pid now. */
+    static Optional<ProcessHandle> find(@Nullable Long pid, String mark) {
+        return Optional.ofNullable(pid)
+                .flatMap(ProcessHandle::of)
+                .filter(process -> process.info().commandLine().orElse("").contains(MARK + mark + " "));
+    }
+
+    /** Half the machine goes to heaps; RocksDB, the page cache and clients need the rest. */
+    private static long heapMegabytes(int sharers) {
+        long machine =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((machine >> 20) / 2 / sharers, 192, 16 << 10);
+    }
+
+    private static List<String> flags(String resource) throws IOException {
+        return Resources.readLines(Resources.getResource(Jvm.class, resource), UTF_8).stream()
+                .filter(line -> line.startsWith("-"))
+                .toList();
+    }
+}
