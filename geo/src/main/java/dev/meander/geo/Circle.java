@@ -52,7 +52,7 @@ public final class Circle implements Area {
 
     /** Exactly {@link Geo#distanceMeters} from the centre. */
     public double distanceMeters(double toLat, double toLon) {
-        return Geo.distanceMeters(lat, toLat, cosLat * Degrees.cos(toLat), toLon - lon);
+        return Geo.greatCircle(lat, toLat, cosLat * Degrees.cos(toLat), toLon - lon);
     }
 
     @Override

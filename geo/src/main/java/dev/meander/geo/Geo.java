@@ -36,10 +36,10 @@ public final class Geo {
 
     /** The great-circle distance. It alone decides what is inside a circle and what is nearer. */
     public static double distanceMeters(double lat1, double lon1, double lat2, double lon2) {
-        return distanceMeters(lat1, lat2, Degrees.cos(lat1) * Degrees.cos(lat2), lon2 - lon1);
+        return greatCircle(lat1, lat2, Degrees.cos(lat1) * Degrees.cos(lat2), lon2 - lon1);
     }
 
-    static double distanceMeters(double lat1, double lat2, double cosines, double lonApart) {
+    static double greatCircle(double lat1, double lat2, double cosines, double lonApart) {
         double haversine = square(Degrees.sin((lat2 - lat1) / 2)) + cosines * square(Degrees.sin(lonApart / 2));
         if (haversine <= 0.5) {
             return arcMeters(haversine);
