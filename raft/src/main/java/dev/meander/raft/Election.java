@@ -1,6 +1,6 @@
 package dev.meander.raft;
 
-import dev.meander.wire.RaftMessage.Type;
+import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -79,7 +79,7 @@ final class Election {
         askDue = false;
         for (long replica : log.quorum().everyone()) {
             if (replica != self && log.quorum().isVoter(replica) && !granted.contains(replica)) {
-                output.send(outbox.message(isPreVote() ? Type.PRE_VOTE : Type.VOTE, replica)
+                output.send(outbox.message(isPreVote() ? RaftMessage.Type.PRE_VOTE : RaftMessage.Type.VOTE, replica)
                         .setTerm(term())
                         .setIndex(log.last())
                         .setLogTerm(log.lastTerm())

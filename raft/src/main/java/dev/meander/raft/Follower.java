@@ -2,7 +2,6 @@ package dev.meander.raft;
 
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.RaftMessage.Type;
 
 /**
  * Follows one leader for one term. Appends and heartbeats both name the entry that they follow, so a heartbeat finds a
@@ -40,7 +39,8 @@ final class Follower {
 
     void onHeartbeat(RaftMessage heartbeat) {
         round = Math.max(round, heartbeat.getRound());
-        RaftMessage.Builder reply = outbox.queue(Type.HEARTBEAT_REPLY, leader).setRound(heartbeat.getRound());
+        RaftMessage.Builder reply =
+                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, leader).setRound(heartbeat.getRound());
         if (accept(heartbeat)) {
             reply.setHint(matched).setIndex(synced());
         } else {
@@ -57,7 +57,7 @@ final class Follower {
         if (accepted) {
             owesAcknowledgement = true;
         } else {
-            reject(append, outbox.queue(Type.APPEND_REPLY, leader));
+            reject(append, outbox.queue(RaftMessage.Type.APPEND_REPLY, leader));
         }
     }
 
@@ -69,8 +69,9 @@ final class Follower {
         if (synced == matched || synced > acknowledged) {
             acknowledged = synced;
             owesAcknowledgement = synced < matched;
-            output.send(
-                    outbox.message(Type.APPEND_REPLY, leader).setHint(matched).setIndex(synced));
+            output.send(outbox.message(RaftMessage.Type.APPEND_REPLY, leader)
+                    .setHint(matched)
+                    .setIndex(synced));
         }
     }
 

@@ -2,7 +2,6 @@ package dev.meander.raft;
 
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.RaftMessage.Type;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
@@ -169,21 +168,22 @@ final class Leader {
                 sendEntries(follower, output);
             }
             if (heartbeatDue) {
-                output.send(messageTo(follower, Type.HEARTBEAT).setRound(round));
+                output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT).setRound(round));
             } else if (follower.commitSent < log.commit() && !follower.probing() && follower.previous() >= log.base()) {
-                output.send(messageTo(follower, Type.APPEND));
+                output.send(messageTo(follower, RaftMessage.Type.APPEND));
             }
         }
         heartbeatDue = false;
         if (successor != null && handOverDue && successor.match() == log.last()) {
             handOverDue = false;
             finished |= retiring;
-            output.send(outbox.message(Type.CAMPAIGN_NOW, successor.replica).setRound(round));
+            output.send(outbox.message(RaftMessage.Type.CAMPAIGN_NOW, successor.replica)
+                    .setRound(round));
         }
     }
 
     private void sendEntries(Progress follower, Output output) {
-        RaftMessage.Builder append = messageTo(follower, Type.APPEND);
+        RaftMessage.Builder append = messageTo(follower, RaftMessage.Type.APPEND);
         long after = follower.previous();
         long index = after;
         do {
@@ -193,7 +193,7 @@ final class Leader {
         output.send(append);
     }
 
-    private RaftMessage.Builder messageTo(Progress follower, Type type) {
+    private RaftMessage.Builder messageTo(Progress follower, RaftMessage.Type type) {
         long previous = Math.max(follower.previous(), log.base());
         follower.commitSent = log.commit();
         return outbox.message(type, follower.replica)

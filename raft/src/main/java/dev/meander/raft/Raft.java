@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.RaftMessage.Type;
 import dev.meander.wire.RaftState;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -110,7 +109,7 @@ public final class Raft {
         outbox.flush(output);
         if (owesVote && ledger.termIsDurable()) {
             owesVote = false;
-            output.send(outbox.message(Type.VOTE_REPLY, ledger.vote()));
+            output.send(outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote()));
         }
         if (leading != null) {
             leading.flush(output);
@@ -298,8 +297,9 @@ public final class Raft {
     private void onLeaderMessage(RaftMessage message) {
         if (!catchUpTo(message.getTerm())) {
             // A replica whose term ran ahead gets no votes and takes no entries until the leader learns of it.
-            if (message.getType() == Type.HEARTBEAT) {
-                outbox.queue(Type.HEARTBEAT_REPLY, message.getFrom()).setRejected(true);
+            if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, message.getFrom())
+                        .setRejected(true);
             }
             return;
         }
@@ -314,7 +314,7 @@ public final class Raft {
             loyalTicks = electionTicks;
             resetTimer();
         }
-        if (message.getType() == Type.HEARTBEAT) {
+        if (message.getType() == RaftMessage.Type.HEARTBEAT) {
             following.onHeartbeat(message);
         } else {
             following.onAppend(message);
@@ -324,9 +324,9 @@ public final class Raft {
     private void onPreVote(RaftMessage request) {
         int lead = log.compareEnd(request.getIndex(), request.getLogTerm());
         if (request.getTerm() <= term()) {
-            outbox.queue(Type.PRE_VOTE_REPLY, request.getFrom()).setRejected(true);
+            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setRejected(true);
         } else if (lead >= 0 && !isLoyal()) {
-            outbox.queue(Type.PRE_VOTE_REPLY, request.getFrom()).setTerm(request.getTerm());
+            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setTerm(request.getTerm());
             if (election != null && (lead > 0 || request.getFrom() > self)) {
                 election.yieldToRival();
             }
@@ -339,7 +339,7 @@ public final class Raft {
             return;
         }
         if (!catchUpTo(request.getTerm())) {
-            outbox.queue(Type.VOTE_REPLY, request.getFrom()).setRejected(true);
+            outbox.queue(RaftMessage.Type.VOTE_REPLY, request.getFrom()).setRejected(true);
         } else if ((ledger.vote() == 0 || ledger.vote() == request.getFrom())
                 && log.compareEnd(request.getIndex(), request.getLogTerm()) >= 0) {
             ledger.set(term(), request.getFrom());
@@ -352,7 +352,7 @@ public final class Raft {
         if (reply.getRejected()) {
             catchUpTo(reply.getTerm());
         } else if (election != null
-                && election.isPreVote() == (reply.getType() == Type.PRE_VOTE_REPLY)
+                && election.isPreVote() == (reply.getType() == RaftMessage.Type.PRE_VOTE_REPLY)
                 && election.term() == reply.getTerm()) {
             election.grant(reply.getFrom());
             advanceIfWon(election);
