@@ -7,6 +7,7 @@ import static dev.meander.raft.Replica.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.meander.wire.RaftMessage;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
