@@ -1,0 +1,70 @@
+package dev.meander.net;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.meander.wire.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes frames, allocating nothing. A frame is, big-endian: the format version (1 byte), the payload's length (3),
+ * its CRC32C (4), the payload.
+ */
+final class FrameWriter {
+    static final int VERSION = 1;
+    static final int HEADER_BYTES = 8;
+    static final int MAX_PAYLOAD_BYTES = (1 << 24) - 1;
+
+    private final CRC32C crc = new CRC32C();
+    private final Sink sink = new Sink();
+    // Small fields gather in this encoder's array, where protobuf is fastest. Rows and values pass straight through.
+    private final CodedOutputStream encoder = CodedOutputStream.newInstance(sink, 1024);
+    private ByteBuf target = Unpooled.EMPTY_BUFFER;
+
+    void write(Message message, ByteBuf out) {
+        int start = begin(out);
+        try {
+            message.writeTo(encoder);
+            encoder.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        end(start);
+    }
+
+    void write(byte[] payload, ByteBuf out) {
+        int start = begin(out);
+        sink.write(payload, 0, payload.length);
+        end(start);
+    }
+
+    private int begin(ByteBuf out) {
+        int start = out.writerIndex();
+        target = out.writeLong(0);
+        crc.reset();
+        return start;
+    }
+
+    private void end(int start) {
+        long length = (long) target.writerIndex() - start - HEADER_BYTES;
+        target.setLong(start, (long) VERSION << 56 | length << 32 | crc.getValue());
+        target = Unpooled.EMPTY_BUFFER;
+    }
+
+    private final class Sink extends OutputStream {
+        @Override
+        public void write(int b) {
+            crc.update(b);
+            target.writeByte(b);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            crc.update(bytes, offset, length);
+            target.writeBytes(bytes, offset, length);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package dev.meander.net;
+
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The real clock and real sockets, on one thread. The thread is a daemon: it does not keep a process alive. */
+public final class NettyRuntime implements Loop, Network, AutoCloseable {
+    private final long originNanos = System.nanoTime();
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final Security security;
+    private final PassLoop loop;
+    private final ThreadPoolExecutor lookups;
+
+    private NettyRuntime(String threadName, Security security, Consumer<Throwable> onUncaught) {
+        this.security = security;
+        this.loop = new PassLoop(new DefaultThreadFactory(threadName, true), onUncaught);
+        this.lookups = new ThreadPoolExecutor(
+                4,
+                4,
+                5,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(4096),
+                new DefaultThreadFactory(threadName + "-lookup", true));
+        lookups.allowCoreThreadTimeOut(true);
+    }
+
+    /** Whatever a task or a link's handler throws goes to {@code onUncaught}, on the loop, which then carries on. */
+    public static NettyRuntime start(String threadName, Security security, Consumer<Throwable> onUncaught) {
+        return new NettyRuntime(threadName, security, onUncaught);
+    }
+
+    public EventLoop eventLoop() {
+        return loop;
+    }
+
+    public boolean inLoop() {
+        return loop.inEventLoop();
+    }
+
+    /** For serving another protocol on this thread: add a child handler and bind. */
+    public ServerBootstrap serverBootstrap() {
+        return Sockets.server(loop);
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime() - originNanos;
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    /** Once the runtime is closed, another thread gets a {@link RejectedExecutionException}. */
+    @Override
+    public void execute(Runnable task) {
+        if (loop.inEventLoop()) {
+            loop.defer(task);
+        } else {
+            loop.execute(() -> loop.defer(task));
+        }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
+    public void schedule(long delayNanos, Runnable task) {
+        if (!loop.isShuttingDown()) {
+            loop.schedule(() -> loop.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    @Override
+    public Link connect(String address, Link.Handler handler) {
+        SocketLink link = new SocketLink(loop, security, handler, false);
+        execute(() -> {
+            try {
+                InetSocketAddress named = Sockets.parse(address);
+                Runnable lookup = () -> dial(link, new InetSocketAddress(named.getHostString(), named.getPort()));
+                if (NetUtil.createByteArrayFromIpAddressString(named.getHostString()) != null) {
+                    lookup.run();
+                } else {
+                    lookups.execute(lookup);
+                }
+            } catch (IllegalArgumentException e) {
+                link.close(SocketLink.describe(e));
+            } catch (RejectedExecutionException e) {
+                link.close("too many host names are being looked up");
+            }
+        });
+        return link;
+    }
+
+    private void dial(SocketLink link, InetSocketAddress address) {
+        if (loop.isShuttingDown()) {
+            return;
+        }
+        execute(() -> {
+            if (address.isUnresolved()) {
+                link.close("unknown host " + address.getHostString());
+                return;
+            }
+            Bootstrap bootstrap = Sockets.client(loop).handler(link);
+            bootstrap.connect(address).addListener(connected -> {
+                if (!connected.isSuccess()) {
+                    link.close(SocketLink.describe(connected.cause()));
+                }
+            });
+        });
+    }
+
+    /** May be called from any thread. */
+    @Override
+    public void listen(String address, Link.Handler handler) {
+        InetSocketAddress local = security.listenAddress(address);
+        // Registering and binding apart completes at once on the loop, where waiting for bind() alone would deadlock.
+        Channel listener = serverBootstrap()
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new SocketLink(loop, security, handler, true));
+                    }
+                })
+                .register()
+                .syncUninterruptibly()
+                .channel();
+        ChannelFuture bound = listener.bind(local).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            Sockets.close(listener);
+            String message = "cannot listen on " + address + ": " + SocketLink.describe(bound.cause());
+            throw new UncheckedIOException(message, new IOException(bound.cause()));
+        }
+    }
+
+    /** Closes every link and listener and ends the thread. Waits for that, unless it is called on the loop. */
+    @Override
+    public void close() {
+        lookups.shutdownNow();
+        Future<?> ended = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (!loop.inEventLoop()) {
+            ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
+        }
+    }
+}

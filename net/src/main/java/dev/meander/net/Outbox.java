@@ -1,0 +1,69 @@
+package dev.meander.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers one link's frames in pooled buffers until the end of the loop's pass. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches the link's exceptionCaught.
+final class Outbox {
+    private static final int FLUSH_BYTES = 256 << 10;
+    private static final int MIN_BUFFER_BYTES = 512;
+    private static final int MAX_SPARE_BYTES = 32 << 10;
+
+    private final PassLoop loop;
+    private final Channel channel;
+    private @Nullable ByteBuf open;
+    private int gatheredBytes;
+    private boolean queued;
+
+    Outbox(PassLoop loop, Channel channel) {
+        this.loop = loop;
+        this.channel = channel;
+    }
+
+    /** A buffer for a frame with this payload. Call {@link #written} next. */
+    ByteBuf reserve(int payloadBytes) {
+        int bytes = FrameWriter.HEADER_BYTES + payloadBytes;
+        ByteBuf buffer = open;
+        if (buffer == null || buffer.writableBytes() < bytes) {
+            handOver();
+            // Back-pressure counts bytes, not capacity, so spare room stays in proportion to what is sent.
+            int spare = Math.min(MAX_SPARE_BYTES, 3 * gatheredBytes);
+            buffer = channel.alloc().ioBuffer(Math.max(MIN_BUFFER_BYTES, bytes + spare));
+            open = buffer;
+        }
+        gatheredBytes += bytes;
+        return buffer;
+    }
+
+    void written() {
+        if (gatheredBytes >= FLUSH_BYTES) {
+            flush();
+        } else if (!queued) {
+            queued = true;
+            loop.flushLater(this);
+        }
+    }
+
+    void flushQueued() {
+        queued = false;
+        flush();
+    }
+
+    void flush() {
+        if (open != null) {
+            handOver();
+            gatheredBytes = 0;
+            channel.flush();
+        }
+    }
+
+    private void handOver() {
+        ByteBuf buffer = open;
+        open = null;
+        if (buffer != null) {
+            channel.write(buffer, channel.voidPromise());
+        }
+    }
+}

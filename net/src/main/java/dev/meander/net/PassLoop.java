@@ -1,0 +1,90 @@
+package dev.meander.net;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/**
+ * Netty's event loop, with two steps added to each pass: after input and timers, run the deferred tasks, then write
+ * to each link once. Netty's own queue would cost atomic operations per task, and a task that queues itself again
+ * would keep the sockets waiting.
+ */
+final class PassLoop extends SingleThreadIoEventLoop {
+    /** Tasks deferred by tasks join the same pass, and so the same writes, for this long. */
+    private static final long CHAIN_NANOS = 50_000;
+
+    /** A write costs about 5 µs a link, so flushing this often takes little even from a saturated loop. */
+    private static final long MAX_HOLD_NANOS = 1_000_000;
+
+    private final Consumer<Throwable> onUncaught;
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
+    private final FrameWriter frames = new FrameWriter();
+    private long heldSinceNanos;
+
+    PassLoop(ThreadFactory threads, Consumer<Throwable> onUncaught) {
+        super(null, threads, Sockets.ioHandler());
+        this.onUncaught = onUncaught;
+    }
+
+    FrameWriter frames() {
+        return frames;
+    }
+
+    void defer(Runnable task) {
+        deferred.add(task);
+    }
+
+    void guard(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable e) {
+            uncaught(e);
+        }
+        flushIfHeldLong();
+    }
+
+    void uncaught(Throwable e) {
+        onUncaught.accept(e);
+    }
+
+    void flushLater(Outbox outbox) {
+        if (unflushed.isEmpty()) {
+            heldSinceNanos = System.nanoTime();
+        }
+        unflushed.add(outbox);
+    }
+
+    /** Called between pieces of work, so that a long pass does not hold back the replies that are ready. */
+    void flushIfHeldLong() {
+        if (!unflushed.isEmpty() && System.nanoTime() - heldSinceNanos > MAX_HOLD_NANOS) {
+            flushAll();
+        }
+    }
+
+    @Override
+    protected boolean hasTasks() {
+        return !deferred.isEmpty() || !unflushed.isEmpty() || super.hasTasks();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+        super.afterRunningAllTasks();
+        if (!deferred.isEmpty()) {
+            long start = System.nanoTime();
+            do {
+                for (int left = deferred.size(); left > 0; left--) {
+                    guard(deferred.remove());
+                }
+            } while (!deferred.isEmpty() && System.nanoTime() - start < CHAIN_NANOS);
+        }
+        flushAll();
+    }
+
+    private void flushAll() {
+        for (Outbox outbox = unflushed.poll(); outbox != null; outbox = unflushed.poll()) {
+            outbox.flushQueued();
+        }
+    }
+}

@@ -1,0 +1,258 @@
+package dev.meander.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import dev.meander.net.FrameReader.BadFrameException;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection. The caller's first frame is its token, which may be empty. The listener answers with an empty
+ * message, which opens the link, or with a failure.
+ */
+final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
+    private static final int MAX_GREETING_BYTES = 1024;
+    private static final int GREETING_SECONDS = 10;
+    private static final int LINGER_SECONDS = 1;
+
+    /** Replies to requests that were read before the link became unwritable may pile up this far. */
+    private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+    private enum State {
+        GREETING,
+        OPEN,
+        CLOSED
+    }
+
+    private final PassLoop loop;
+    private final Security security;
+    private final Handler handler;
+    private final boolean accepted;
+    private final FrameReader reader = new FrameReader();
+    private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
+    private State state = State.GREETING;
+    private Access access = Access.READ;
+    private @Nullable Channel channel;
+    private @Nullable Outbox outbox;
+    private @Nullable Future<?> greetingTimer;
+    private String lastFailure = "closed by the other end";
+
+    SocketLink(PassLoop loop, Security security, Handler handler, boolean accepted) {
+        this.loop = loop;
+        this.security = security;
+        this.handler = handler;
+        this.accepted = accepted;
+    }
+
+    static String describe(Throwable failure) {
+        Throwable root = Throwables.getRootCause(failure);
+        return root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage();
+    }
+
+    @Override
+    public void send(Message message) {
+        if (state == State.GREETING) {
+            throw new IllegalStateException("the link has not opened");
+        } else if (state == State.CLOSED) {
+            return;
+        }
+        int bytes = message.getSerializedSize();
+        Channel socket = requireNonNull(channel);
+        if (bytes > FrameWriter.MAX_PAYLOAD_BYTES) {
+            refuse(Failure.Code.TOO_LARGE, "a message of " + bytes + " bytes is over the limit of 16 MiB");
+        } else if (!socket.isWritable() && socket.isActive() && socket.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+            close("the other end does not read what it is sent");
+        } else {
+            write(message);
+        }
+    }
+
+    @Override
+    public boolean writable() {
+        return state == State.OPEN && requireNonNull(channel).isWritable();
+    }
+
+    @Override
+    public Access access() {
+        return access;
+    }
+
+    @Override
+    public void close() {
+        close("closed by this end");
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void close(String reason) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        state = State.CLOSED;
+        stopGreetingTimer();
+        unread.forEach(ByteBuf::release);
+        unread.clear();
+        loop.defer(() -> handler.closed(this, reason));
+        if (outbox != null) {
+            outbox.flush();
+        }
+        Channel socket = channel;
+        if (socket != null && socket.isActive()) {
+            // Closing with input unread would reset the connection, and the last frames could be lost with it.
+            socket.config().setAutoRead(true);
+            socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(sent -> ((DuplexChannel) socket).shutdownOutput());
+            loop.schedule(() -> Sockets.close(socket), LINGER_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Channel socket = context.channel();
+        if (state == State.CLOSED) {
+            Sockets.close(socket);
+            return;
+        }
+        channel = socket;
+        outbox = new Outbox(loop, socket);
+        greetingTimer = loop.schedule(
+                () -> close("no greeting within " + GREETING_SECONDS + " s"), GREETING_SECONDS, TimeUnit.SECONDS);
+        if (accepted) {
+            security.secureAccepted(socket);
+        } else {
+            security.secureDialled(socket);
+            byte[] token = security.token();
+            loop.frames().write(token, outbox.reserve(token.length));
+            outbox.written();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input) {
+        ByteBuf bytes = (ByteBuf) input;
+        if (state == State.CLOSED) {
+            bytes.release();
+        } else {
+            unread.add(bytes);
+            readFrames();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (accepted && state == State.OPEN) {
+            boolean writable = context.channel().isWritable();
+            context.channel().config().setAutoRead(writable);
+            if (writable) {
+                loop.defer(this::readFrames);
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close(lastFailure);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        close(Security.explain(failure));
+        Sockets.close(context.channel());
+        if (failure instanceof Error) {
+            loop.uncaught(failure);
+        }
+    }
+
+    private void readFrames() {
+        try {
+            while (!unread.isEmpty() && !(accepted && state == State.OPEN && !writable())) {
+                int limit = state == State.OPEN ? FrameWriter.MAX_PAYLOAD_BYTES : MAX_GREETING_BYTES;
+                byte[] payload = reader.next(unread.element(), limit);
+                if (!unread.element().isReadable()) {
+                    unread.remove().release();
+                }
+                if (payload == null) {
+                    continue;
+                }
+                if (state == State.OPEN) {
+                    deliver(FrameReader.parse(payload));
+                } else if (accepted) {
+                    admit(new String(payload, UTF_8));
+                } else {
+                    greeted(FrameReader.parse(payload));
+                }
+            }
+        } catch (BadFrameException e) {
+            refuse(e.code, describe(e));
+        }
+    }
+
+    private void deliver(Message message) {
+        if (message.getCall() == 0 && message.hasFailure()) {
+            lastFailure = reason(message.getFailure());
+        }
+        try {
+            handler.received(this, message);
+        } catch (Throwable e) {
+            loop.uncaught(e);
+        }
+        loop.flushIfHeldLong();
+    }
+
+    private void admit(String token) throws BadFrameException {
+        Access proved = security.admit(requireNonNull(channel), token);
+        write(Message.getDefaultInstance());
+        open(proved);
+    }
+
+    private void greeted(Message answer) {
+        if (answer.hasFailure()) {
+            close(reason(answer.getFailure()));
+        } else {
+            open(Access.PEER);
+        }
+    }
+
+    private void open(Access proved) {
+        stopGreetingTimer();
+        access = proved;
+        state = State.OPEN;
+        loop.guard(() -> handler.opened(this));
+    }
+
+    private void refuse(Failure.Code code, String cause) {
+        Message failure = Wire.failed(code, cause).build();
+        write(failure);
+        close(reason(failure.getFailure()));
+    }
+
+    private void write(Message message) {
+        Outbox box = requireNonNull(outbox);
+        loop.frames().write(message, box.reserve(message.getSerializedSize()));
+        box.written();
+    }
+
+    private void stopGreetingTimer() {
+        if (greetingTimer != null) {
+            greetingTimer.cancel(false);
+            greetingTimer = null;
+        }
+    }
+
+    private static String reason(Failure failure) {
+        return failure.getCode().name().toLowerCase(Locale.ROOT) + ": " + failure.getMessage();
+    }
+}

@@ -1,0 +1,90 @@
+package dev.meander.net;
+
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+
+/** The transport (epoll on Linux, NIO elsewhere) and the options of every socket. */
+final class Sockets {
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int CONNECT_MILLIS = 1000;
+    private static final int VANISHED_SECONDS = 30;
+
+    // A server has many clients and simply stops reading a slow one. A caller has few links and refuses work when one
+    // is unwritable, so it rides out longer bursts.
+    private static final WriteBufferWaterMark ACCEPTED = new WriteBufferWaterMark(512 << 10, 1 << 20);
+    private static final WriteBufferWaterMark DIALLED = new WriteBufferWaterMark(6 << 20, 8 << 20);
+
+    private Sockets() {}
+
+    /** Looks nothing up. */
+    static InetSocketAddress parse(String address) {
+        HostAndPort parts = HostAndPort.fromString(address);
+        if (!parts.hasPort() || parts.getHost().isEmpty()) {
+            throw new IllegalArgumentException("the address '" + address + "' is not of the form host:port");
+        }
+        return InetSocketAddress.createUnresolved(parts.getHost(), parts.getPort());
+    }
+
+    static IoHandlerFactory ioHandler() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    static ServerBootstrap server(EventLoop loop) {
+        ServerBootstrap bootstrap = new ServerBootstrap()
+                .group(loop)
+                .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, ACCEPTED);
+        setOptions(bootstrap::childOption);
+        return bootstrap;
+    }
+
+    static Bootstrap client(EventLoop loop) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, DIALLED);
+        setOptions(bootstrap::option);
+        return bootstrap;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failure to close.
+    static void close(Channel channel) {
+        channel.close();
+    }
+
+    private interface Options {
+        <T> void set(ChannelOption<T> option, T value);
+    }
+
+    private static void setOptions(Options options) {
+        options.set(ChannelOption.TCP_NODELAY, true);
+        options.set(ChannelOption.SO_KEEPALIVE, true);
+        // Two reads a pass at most, so that one busy link cannot keep the others waiting.
+        options.set(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(2048, 2048, 256 << 10).maxMessagesPerRead(2));
+        if (EPOLL) {
+            options.set(EpollChannelOption.TCP_KEEPIDLE, VANISHED_SECONDS / 2);
+            options.set(EpollChannelOption.TCP_KEEPINTVL, VANISHED_SECONDS / 6);
+            options.set(EpollChannelOption.TCP_USER_TIMEOUT, VANISHED_SECONDS * 1000);
+        }
+    }
+}
