@@ -1,0 +1,74 @@
+package dev.meander.transfer;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Reads the items of a file in any format, as a stream. */
+public final class ItemReader {
+    private static final int START_CHARS = 1 << 16;
+
+    private ItemReader() {}
+
+    /**
+     * Gives each valid row to the sink, in order, and reports the others.
+     *
+     * @param name of the file, whose ending tells its format and compression
+     * @return how many rows were bad
+     * @throws BadFileException if the rest of the file cannot be read
+     */
+    public static long read(String name, InputStream bytes, ReadOptions options, Report report, Consumer<Row> sink)
+            throws IOException {
+        BufferedReader text =
+                decode(Format.isCompressed(name) ? new GZIPInputStream(bytes, 1 << 16) : bytes, options.encoding());
+        char[] buffer = new char[START_CHARS];
+        text.mark(START_CHARS);
+        String start = new String(buffer, 0, IOUtils.read(text, buffer));
+        text.reset();
+        if (start.isBlank() && start.length() < START_CHARS) {
+            throw new BadFileException("the file is empty");
+        }
+        if (start.substring(0, Math.min(8, start.length())).indexOf(0) >= 0 || start.startsWith("PK\3\4")) {
+            throw new BadFileException("this is not " + options.encoding() + " text; save a workbook as CSV, unpack an"
+                    + " archive, or name the encoding with --encoding");
+        }
+        Rows rows = new Rows(options, report, sink);
+        switch (format(name, options)
+                .orElseGet(() -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
+            case CSV, TSV -> TableReader.read(start, text, rows);
+            case GEOJSON -> new JsonReader(rows).readDocument(text);
+            case JSONL -> new JsonReader(rows).readLines(text);
+        }
+        return rows.bad();
+    }
+
+    static Optional<Format> format(String name, ReadOptions options) {
+        return Optional.ofNullable(options.format()).or(() -> Format.of(name));
+    }
+
+    private static BufferedReader decode(InputStream bytes, Charset encoding) throws IOException {
+        BOMInputStream marked = BOMInputStream.builder()
+                .setInputStream(bytes)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : encoding;
+        // Failing here would lose the line number, so bad bytes are marked, and fail their row.
+        return new BufferedReader(
+                new InputStreamReader(
+                        marked,
+                        charset.newDecoder()
+                                .onMalformedInput(CodingErrorAction.REPLACE)
+                                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                                .replaceWith(String.valueOf(Rows.UNDECODABLE))),
+                START_CHARS);
+    }
+}

@@ -1,0 +1,175 @@
+package dev.meander.transfer;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves rows as fast as the cluster takes them, such that the last row of an id wins.
+ *
+ * <p>The client applies the writes of one id in order, so only a retry could overtake. After a failure, therefore, the
+ * loader waits for everything in flight, forgets the failed rows that a later one has replaced, and saves the others
+ * before it goes on. That pause is also its back-off.
+ */
+public final class Loader implements Consumer<Row> {
+    private static final int BATCH_ROWS = 4000;
+    private static final int BATCH_BYTES = 2 << 20;
+    private static final int MAX_WINDOW = 48;
+
+    /** Batches slower than this only queue up, ahead of other clients' writes and towards the timeout. */
+    private static final long SLOW_NANOS = 1_000_000_000;
+
+    private record Batch(List<Row> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
+
+    private record Name(String layer, String id) {}
+
+    private final Function<List<Write>, CompletableFuture<List<Outcome>>> send;
+    private final Duration patience;
+    private final Queue<Batch> inFlight = new ArrayDeque<>();
+    private List<Row> filling = new ArrayList<>();
+    private int fillingBytes;
+    private int window = 2;
+    private volatile long saved;
+    private long retried;
+
+    /**
+     * @param send {@link dev.meander.client.AsyncClient#batch}
+     * @param patience how long to go on retrying while nothing is saved
+     */
+    public Loader(Function<List<Write>, CompletableFuture<List<Outcome>>> send, Duration patience) {
+        this.send = send;
+        this.patience = patience;
+    }
+
+    /** Blocks while the window is full. Throws {@link MeanderException} once it has given up on a row. */
+    @Override
+    public void accept(Row row) {
+        filling.add(row);
+        fillingBytes += row.bytes();
+        if (filling.size() == BATCH_ROWS || fillingBytes >= BATCH_BYTES) {
+            sendFilling();
+            settle(window);
+        }
+    }
+
+    /** Returns once every row is saved. */
+    public void finish() {
+        if (!filling.isEmpty()) {
+            sendFilling();
+        }
+        settle(0);
+    }
+
+    /** Rows that are saved, or replaced by a later one. Any thread may ask. */
+    public long saved() {
+        return saved;
+    }
+
+    public long retried() {
+        return retried;
+    }
+
+    private void sendFilling() {
+        inFlight.add(send(filling));
+        filling = new ArrayList<>(BATCH_ROWS);
+        fillingBytes = 0;
+    }
+
+    private Batch send(List<Row> rows) {
+        CompletableFuture<List<Outcome>> outcomes = send.apply(
+                        rows.stream().map(Row::write).toList())
+                .exceptionallyCompose(failure ->
+                        (failure.getCause() == null ? failure : failure.getCause()) instanceof MeanderException refusal
+                                ? CompletableFuture.completedFuture(
+                                        Collections.nCopies(rows.size(), new Outcome(0, false, refusal)))
+                                : CompletableFuture.failedFuture(failure));
+        return new Batch(rows, System.nanoTime(), outcomes);
+    }
+
+    private void settle(int mayRemain) {
+        while (inFlight.size() > mayRemain
+                || (!inFlight.isEmpty() && inFlight.element().outcomes.isDone())) {
+            Batch batch = inFlight.element();
+            if (!batch.outcomes.join().stream().allMatch(Outcome::saved)) {
+                recover();
+                return;
+            }
+            inFlight.remove();
+            count(batch.rows.size());
+            boolean slow = System.nanoTime() - batch.sentNanos > SLOW_NANOS;
+            window = Math.clamp(window + (slow ? -1 : 1), 1, MAX_WINDOW);
+        }
+    }
+
+    private void recover() {
+        window = Math.max(1, window / 2);
+        long progressNanos = System.nanoTime();
+        for (long pauseMillis = 10; ; pauseMillis = Math.min(1000, pauseMillis * 2)) {
+            long before = saved;
+            Map<Name, Row> failed = new LinkedHashMap<>();
+            MeanderException error = drain(failed);
+            if (error == null || failed.isEmpty()) {
+                return;
+            }
+            if (saved > before) {
+                progressNanos = System.nanoTime();
+            }
+            if (!isPassing(error.code()) || System.nanoTime() - progressNanos > patience.toNanos()) {
+                long line = failed.values().iterator().next().line();
+                throw new MeanderException(
+                        error.code(),
+                        "stopped at line " + line + ": " + error.getMessage() + ". The rows before it are saved, and"
+                                + " it is safe to import the file again");
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMillis));
+            retried += failed.size();
+            inFlight.add(send(List.copyOf(failed.values())));
+        }
+    }
+
+    /** Waits for every batch, keeps the failed rows that are the last of their id, and gives the worst error. */
+    private @Nullable MeanderException drain(Map<Name, Row> failed) {
+        MeanderException worst = null;
+        long rows = 0;
+        for (Batch batch = inFlight.poll(); batch != null; batch = inFlight.poll()) {
+            List<Outcome> outcomes = batch.outcomes.join();
+            rows += outcomes.size();
+            for (int i = 0; i < outcomes.size(); i++) {
+                Row row = batch.rows.get(i);
+                Name name = new Name(row.layer(), row.id());
+                failed.remove(name);
+                MeanderException error = outcomes.get(i).error();
+                if (error != null) {
+                    failed.put(name, row);
+                    worst = worst == null || isPassing(worst.code()) ? error : worst;
+                }
+            }
+        }
+        count(rows - failed.size());
+        return worst;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
+    private void count(long rows) {
+        saved += rows;
+    }
+
+    /** A put that is repeated does no harm, so one in doubt is retried too. */
+    private static boolean isPassing(ErrorCode code) {
+        return code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
+    }
+}

@@ -1,0 +1,27 @@
+package dev.meander.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read a file.
+ *
+ * @param format null to go by the file's name, and then by its first character
+ * @param encoding a byte-order mark overrides it
+ * @param layer for rows that name none; null for the default layer
+ * @param columns a column's name, or its number from 1, where the names do not tell; empty for no column
+ * @param restAsValue whether the columns that are left over become the value, as a JSON object
+ * @param verbatim whether to keep the apostrophes that stop a spreadsheet from running a cell
+ */
+public record ReadOptions(
+        @Nullable Format format,
+        Charset encoding,
+        @Nullable String layer,
+        Map<Field, String> columns,
+        boolean restAsValue,
+        boolean verbatim) {
+    public static final ReadOptions DEFAULTS = new ReadOptions(null, UTF_8, null, Map.of(), false, false);
+}

@@ -1,0 +1,176 @@
+package dev.meander.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Write;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns the cells of any format into items, and accounts for every row that it cannot. */
+final class Rows {
+    /** What undecodable bytes are read as: half a surrogate pair, which no valid text holds. */
+    static final char UNDECODABLE = (char) 0xDFFF;
+
+    /** A file that starts with this many bad rows is being read the wrong way. */
+    private static final int MAX_BAD_AT_START = 1000;
+
+    private static final int MAX_NOTES = 20;
+
+    final ReadOptions options;
+    private final Report report;
+    private final Consumer<Row> sink;
+    private final Set<Object> noted = new HashSet<>();
+    private @Nullable Columns lastColumns;
+    private long good;
+    private long bad;
+
+    Rows(ReadOptions options, Report report, Consumer<Row> sink) {
+        this.options = options;
+        this.report = report;
+        this.sink = sink;
+    }
+
+    long bad() {
+        return bad;
+    }
+
+    /** @param guarded whether cells may carry a {@link Guard} */
+    void accept(long line, Columns columns, List<String> cells, boolean guarded) {
+        if (columns != lastColumns) {
+            lastColumns = columns;
+            noteLeftOut(columns);
+        }
+        Row row;
+        try {
+            row = toRow(line, columns, cells, guarded && !options.verbatim());
+        } catch (IllegalArgumentException | MeanderException e) {
+            reject(line, String.valueOf(e.getMessage()));
+            return;
+        }
+        good++;
+        sink.accept(row);
+    }
+
+    void reject(long line, String why) {
+        report.badRow(line, why);
+        if (++bad == MAX_BAD_AT_START && good == 0) {
+            throw new BadFileException("the first " + bad + " rows are all bad, the last at line " + line + ": " + why);
+        }
+    }
+
+    /** Says each kind of thing once. */
+    void note(Object kind, Supplier<String> text) {
+        if (noted.size() < MAX_NOTES && noted.add(kind)) {
+            report.note(text.get());
+        }
+    }
+
+    static byte[] base64(String text) {
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("the value is not Base64: " + e.getMessage(), e);
+        }
+    }
+
+    private void noteLeftOut(Columns columns) {
+        List<String> rest =
+                Arrays.stream(columns.rest).mapToObj(columns.names::get).toList();
+        if (!rest.isEmpty() && !options.restAsValue()) {
+            note(
+                    rest,
+                    () -> "left out: " + Columns.quote(rest)
+                            + "; keep one with --value-column, or all with --rest-as-value");
+        }
+        if (options.layer() != null && columns.has(Field.LAYER)) {
+            note(
+                    "layer",
+                    () -> "rows that name a layer keep it; --layer-column '' puts them all in "
+                            + Columns.quote(String.valueOf(options.layer())));
+        }
+    }
+
+    private Row toRow(long line, Columns columns, List<String> cells, boolean guarded) {
+        double lat = Coordinate.parse(Field.LAT, columns.get(Field.LAT, cells));
+        double lon = Coordinate.parse(Field.LON, columns.get(Field.LON, cells));
+        if (Math.abs(lat) > 90 && Math.abs(lat) <= 180 && Math.abs(lon) <= 90) {
+            throw new IllegalArgumentException(
+                    "latitude must be from -90 to 90, not " + lat + "; are latitude and longitude swapped?");
+        }
+        String layer = name(line, columns.get(Field.LAYER, cells), guarded);
+        if (layer.isEmpty()) {
+            layer = Objects.requireNonNullElse(options.layer(), Item.DEFAULT_LAYER);
+        }
+        String id = name(line, columns.get(Field.ID, cells), guarded);
+        byte[] value = value(line, columns, cells, guarded);
+        return new Row(line, layer, id, lat, lon, value, Write.put(layer, id, lat, lon, value));
+    }
+
+    private String name(long line, String cell, boolean guarded) {
+        requireDecoded(cell);
+        if (cell.strip().length() != cell.length()) {
+            note(
+                    "spaces",
+                    () -> "line " + line + ": the spaces around " + Columns.quote(cell) + " are kept in its name");
+        }
+        return guarded && hasGuard(line, cell) ? cell.substring(1) : cell;
+    }
+
+    private byte[] value(long line, Columns columns, List<String> cells, boolean guarded) {
+        String text = requireDecoded(columns.get(Field.VALUE, cells));
+        String encoded = columns.get(Field.VALUE_BASE64, cells);
+        if (options.restAsValue()) {
+            ObjectNode object = JsonNodeFactory.instance.objectNode();
+            for (int column : columns.rest) {
+                object.put(columns.names.get(column), column < cells.size() ? cells.get(column) : "");
+            }
+            if (!text.isEmpty() || !encoded.isEmpty()) {
+                object.put(encoded.isEmpty() ? "value" : "value_base64", encoded.isEmpty() ? text : encoded);
+            }
+            return requireDecoded(object.toString()).getBytes(UTF_8);
+        }
+        if (encoded.isEmpty()) {
+            return guarded && hasGuard(line, text) ? Guard.remove(text) : text.getBytes(UTF_8);
+        }
+        if (!text.isEmpty()) {
+            throw new IllegalArgumentException("there is both a value and a value_base64");
+        }
+        return base64(encoded);
+    }
+
+    private boolean hasGuard(long line, String cell) {
+        if (!Guard.isOn(cell)) {
+            return false;
+        }
+        note(
+                "guard",
+                () -> "line " + line + ": the apostrophe in " + Columns.quote(cell)
+                        + " is taken for the escape that an export writes; --verbatim keeps such apostrophes");
+        return true;
+    }
+
+    private String requireDecoded(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char unit = text.charAt(i);
+            if (!Character.isSurrogate(unit)) {
+                continue;
+            }
+            if (i + 1 == text.length() || !Character.isSurrogatePair(unit, text.charAt(++i))) {
+                throw new IllegalArgumentException(Columns.quote(text) + " is not valid " + options.encoding()
+                        + "; name the file's encoding, as in --encoding windows-1252");
+            }
+        }
+        return text;
+    }
+}

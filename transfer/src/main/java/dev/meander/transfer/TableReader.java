@@ -1,0 +1,80 @@
+package dev.meander.transfer;
+
+import com.google.common.base.Throwables;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.Reader;
+import java.util.Iterator;
+import java.util.List;
+
+/** Reads CSV and TSV. */
+final class TableReader {
+    private TableReader() {}
+
+    /** @param start the first part of what {@code text} gives */
+    static void read(String start, Reader text, Rows rows) {
+        Header header = Header.find(start, rows.options.columns());
+        Columns columns;
+        try {
+            columns = new Columns(header.names(), rows.options.columns());
+        } catch (BadFileException e) {
+            throw new BadFileException("line " + Math.max(1, header.line()) + ": " + e.getMessage());
+        }
+        if (!header.present()) {
+            rows.note("header", () -> "there is no header; the columns are taken as " + Columns.quote(columns.names));
+        }
+        boolean padded = header.padded();
+        Iterator<CsvRecord> records = Header.parser(header.separator())
+                .trimWhitespacesAroundQuotes(padded)
+                .ofCsvRecord(text)
+                .iterator();
+        try {
+            while (records.hasNext()) {
+                CsvRecord record = records.next();
+                long line = record.getStartingLineNumber();
+                List<String> cells = record.getFields();
+                if (isBlank(cells, 0) || cells.equals(header.names())) {
+                    continue;
+                }
+                if (line <= header.line()) {
+                    rows.note("title", () -> "the text above line " + header.line() + " is taken for a title");
+                } else if (fits(line, cells, columns, rows)) {
+                    rows.accept(
+                            line,
+                            columns,
+                            padded ? cells.stream().map(String::strip).toList() : cells,
+                            true);
+                }
+            }
+        } catch (CsvParseException e) {
+            Throwable cause = Throwables.getRootCause(e);
+            throw new BadFileException(e.getMessage() + (cause == e ? "" : ": " + cause.getMessage())
+                    + ". A cell that holds a quote must be in quotes, with its own quotes doubled");
+        }
+    }
+
+    /** A row of another width has most likely slipped, and its coordinates may be something else's. */
+    private static boolean fits(long line, List<String> cells, Columns columns, Rows rows) {
+        int width = columns.names.size();
+        if (!isBlank(cells, width)) {
+            rows.reject(
+                    line,
+                    "there are " + cells.size() + " cells under " + width
+                            + " columns; a cell that holds the separator must be in quotes");
+            return false;
+        }
+        if (cells.size() < width) {
+            rows.note("short", () -> "line " + line + " ends early; the cells missing from such rows count as empty");
+        }
+        return true;
+    }
+
+    private static boolean isBlank(List<String> cells, int from) {
+        for (int i = from; i < cells.size(); i++) {
+            if (!cells.get(i).isBlank()) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

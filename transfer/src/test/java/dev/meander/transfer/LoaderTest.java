@@ -1,0 +1,82 @@
+package dev.meander.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LoaderTest {
+    @Test
+    void theLastRowOfAnIdWinsWhateverIsRefused() {
+        Random random = new Random(1);
+        Map<String, Write> stored = new HashMap<>();
+        Loader loader = new Loader(
+                writes -> {
+                    if (random.nextInt(10) == 0) {
+                        return CompletableFuture.failedFuture(new MeanderException(ErrorCode.OVERLOADED, "busy"));
+                    }
+                    List<Outcome> outcomes = writes.stream()
+                            .map(write -> {
+                                int luck = random.nextInt(100);
+                                if (luck > 1) {
+                                    stored.put(write.id(), write);
+                                }
+                                return luck > 2
+                                        ? new Outcome(1, false, null)
+                                        : failure(luck == 0 ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN);
+                            })
+                            .toList();
+                    return new CompletableFuture<List<Outcome>>().completeOnTimeout(outcomes, 5, TimeUnit.MILLISECONDS);
+                },
+                Duration.ofMinutes(1));
+        Map<String, Write> expected = new HashMap<>();
+        for (int line = 1; line <= 100_000; line++) {
+            Row row = row(line, "id" + (line - line % 10_000 + random.nextInt(6000)));
+            expected.put(row.id(), row.write());
+            loader.accept(row);
+        }
+        loader.finish();
+        assertThat(stored).isEqualTo(expected);
+        assertThat(loader.saved()).isEqualTo(100_000);
+        assertThat(loader.retried()).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNAVAILABLE", "UNAUTHORIZED"})
+    void givingUpNamesTheFirstRowNotSaved(ErrorCode code) {
+        Loader loader = new Loader(
+                writes -> CompletableFuture.completedFuture(writes.stream()
+                        .map(write -> write.id().equals("b") ? failure(code) : new Outcome(1, false, null))
+                        .toList()),
+                Duration.ofMillis(50));
+        loader.accept(row(2, "a"));
+        loader.accept(row(3, "b"));
+        assertThatThrownBy(loader::finish)
+                .hasMessageContaining("line 3")
+                .isInstanceOfSatisfying(
+                        MeanderException.class, e -> assertThat(e.code()).isEqualTo(code));
+        assertThat(loader.saved()).isEqualTo(1);
+    }
+
+    private static Outcome failure(ErrorCode code) {
+        return new Outcome(0, false, new MeanderException(code, "no"));
+    }
+
+    private static Row row(long line, String id) {
+        byte[] value = {};
+        return new Row(line, "l", id, 0, 0, value, Write.put("l", id, 0, 0, value));
+    }
+}
