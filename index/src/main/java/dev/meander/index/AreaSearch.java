@@ -1,0 +1,132 @@
+package dev.meander.index;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** One page of everything in an area. Parts are read in key order, and each layer's tree is pruned by its boxes. */
+final class AreaSearch {
+    /** Blocks that one page may look at. That is 16,000 rows, and 0.4 ms if every one needs the exact test. */
+    private static final int MAX_BLOCKS = 256;
+    /** However many layers share that allowance, each gets far enough to make a page worth its round trip. */
+    private static final int MIN_BLOCKS_PER_LAYER = 4;
+
+    private final Area area;
+    private final Sieve sieve;
+    private final Collection<String> layerNames;
+    private final int pageBytes;
+    private final Hits hits;
+    private final SpanSet answered;
+
+    private @Nullable GroundIndex firstWithRows;
+    private boolean mayRepeat;
+    private int blocksRead;
+
+    // The keys of the current part that are still wanted, and where the current layer must give up.
+    private Key start = Key.FIRST;
+    private Key stop = Key.FIRST;
+    private long byteLimit;
+    private int blockLimit;
+
+    AreaSearch(Area area, Collection<String> layerNames, int pageBytes, Hits hits, SpanSet answered) {
+        this.area = area;
+        this.sieve = Sieve.of(area);
+        this.layerNames = layerNames;
+        this.pageBytes = pageBytes;
+        this.hits = hits;
+        this.answered = answered;
+    }
+
+    /** Returns false if the page filled up first. */
+    boolean run(Survey survey) {
+        for (Span covered : area.covering()) {
+            for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
+                if (hits.bytes() >= pageBytes || blocksRead >= MAX_BLOCKS || !read(part)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    boolean mayRepeat() {
+        return mayRepeat;
+    }
+
+    private boolean read(Ground.Part part) {
+        start = part.span().start();
+        stop = part.span().end();
+        long bytesBefore = hits.bytes();
+        Collection<Layer> layers = part.index().layers(layerNames);
+        int blocksEach = Math.max(MIN_BLOCKS_PER_LAYER, (MAX_BLOCKS - blocksRead) / Math.max(1, layers.size()));
+        for (Layer layer : layers) {
+            byteLimit = hits.bytes() + pageBytes - bytesBefore;
+            blockLimit = blocksRead + blocksEach;
+            if (!descend(layer, layer.root, true, false)) {
+                hits.keepBefore(stop);
+            }
+            if (hits.bytes() > 2L * pageBytes) {
+                shrink();
+            }
+        }
+        if (hits.bytes() > pageBytes) {
+            shrink();
+        }
+        if (hits.bytes() > bytesBefore) {
+            firstWithRows = firstWithRows == null ? part.index() : firstWithRows;
+            mayRepeat |= part.index() != firstWithRows || part.index().mayRepeat();
+        }
+        answered.add(new Span(start, stop));
+        return stop.equals(part.span().end());
+    }
+
+    private void shrink() {
+        Key dropped = hits.shrinkTo(pageBytes);
+        if (dropped != null) {
+            stop = dropped;
+        }
+    }
+
+    /**
+     * @param straddles whether the branch may hold keys that are not wanted
+     * @param inside whether it is known to be wholly in the area
+     * @return false if the layer gave up, at {@link #stop}
+     */
+    private boolean descend(Layer layer, Branch branch, boolean straddles, boolean inside) {
+        int from = straddles ? branch.firstFrom(start) : 0;
+        int to = straddles ? branch.rank(stop) : branch.size;
+        for (int slot = from; slot < to; slot++) {
+            if (!inside && sieve.misses(branch.boxes, slot)) {
+                continue;
+            }
+            boolean childInside = inside || sieve.holds(branch.boxes, slot);
+            boolean childStraddles = straddles && (slot == from || slot == to - 1);
+            if (branch.children[slot] instanceof Branch child) {
+                if (!descend(layer, child, childStraddles, childInside)) {
+                    return false;
+                }
+            } else if ((hits.bytes() >= byteLimit || blocksRead >= blockLimit) && start.isBefore(branch.key(slot))) {
+                stop = branch.key(slot);
+                return false;
+            } else {
+                scan(layer, (Block) branch.children[slot], childStraddles, childInside);
+            }
+        }
+        return true;
+    }
+
+    private void scan(Layer layer, Block block, boolean straddles, boolean inside) {
+        blocksRead++;
+        long rows =
+                straddles ? Block.first(block.rank(stop)) & ~Block.first(block.rank(start)) : Block.first(block.size);
+        if (!inside && rows != 0) {
+            rows = sieve.select(block, rows);
+        }
+        if (rows != 0) {
+            hits.add(layer, block, rows);
+        }
+    }
+}

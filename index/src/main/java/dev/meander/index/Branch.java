@@ -1,0 +1,315 @@
+package dev.meander.index;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.Rows;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An inner node of a B+ tree in key order that also knows each child's exact bounding box, which makes it a Hilbert
+ * R-tree: writes go down by key, and searches by box. No child is empty.
+ */
+final class Branch extends Node {
+    static final int MAX_CHILDREN = 24;
+
+    private static final int OBJECT_BYTES = 56;
+    private static final int CHILD_BYTES = 16 + 32 + 4;
+
+    Node[] children;
+    double[] boxes;
+
+    private long count;
+    private long rowBytes;
+    private long memoryBelow;
+
+    Branch(int capacity) {
+        super(capacity);
+        children = new Node[capacity];
+        boxes = new double[Boxes.WIDTH * capacity];
+    }
+
+    /** The block in which the item is, or would be. */
+    Block blockOf(Probe probe) {
+        return switch (children[route(probe)]) {
+            case Block block -> block;
+            case Branch branch -> branch.blockOf(probe);
+        };
+    }
+
+    /**
+     * Adds the row, or writes it over one of the same size and position. May leave this branch with too many
+     * children, for its parent to cut.
+     *
+     * @param last whether no row of the layer comes after this branch
+     * @return false, with nothing changed, if the item is there with another size or position
+     */
+    boolean put(Probe probe, byte[] row, boolean last) {
+        if (size == 0) {
+            add(0, blockWith(probe, row, 1, row.length));
+            return true;
+        }
+        int slot = route(probe);
+        boolean lastChild = last && slot == size - 1;
+        if (children[slot] instanceof Block block) {
+            int at = block.find(probe);
+            if (at >= 0) {
+                return block.overwrite(at, row);
+            }
+            if (!block.hasRoom(row.length)) {
+                putBesideFull(slot, ~at, probe, row, last);
+                return true;
+            }
+            tally(block, -1);
+            block.insert(~at, probe, row, lastChild && ~at == block.size);
+            grew(slot, probe, row);
+            return true;
+        }
+        Branch branch = (Branch) children[slot];
+        tally(branch, -1);
+        if (!branch.put(probe, row, lastChild)) {
+            tally(branch, 1);
+            return false;
+        }
+        grew(slot, probe, row);
+        cutIfOverfull(slot, lastChild);
+        return true;
+    }
+
+    /** Cutting the last branch at its end leaves full branches behind a load in key order. */
+    void cutIfOverfull(int slot, boolean last) {
+        int entries = children[slot].size;
+        if (entries > MAX_CHILDREN) {
+            cutChild(slot, last ? MAX_CHILDREN - 2 : entries / 2);
+        }
+    }
+
+    byte @Nullable [] remove(Probe probe) {
+        int slot = route(probe);
+        Node child = children[slot];
+        tally(child, -1);
+        byte[] row = switch (child) {
+            case Branch branch -> branch.remove(probe);
+            case Block block -> {
+                int at = block.find(probe);
+                yield at < 0 ? null : block.remove(at);
+            }
+        };
+        tally(child, 1);
+        if (row == null) {
+            return null;
+        }
+        if (child.size == 0) {
+            drop(slot);
+            return row;
+        }
+        copyFirstKey(slot);
+        if (Boxes.mayShrink(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0))) {
+            child.measure(boxes, slot);
+        }
+        if (child.isSparse() && !mergeWithNext(slot)) {
+            mergeWithNext(slot - 1);
+        }
+        return row;
+    }
+
+    void add(int slot, Node child) {
+        if (size == capacity()) {
+            resize(size + Math.min(size + 1, 4));
+        }
+        copy(this, slot, slot + 1, size - slot);
+        size++;
+        children[slot] = child;
+        adopt(slot);
+    }
+
+    @Override
+    Branch cut(int from) {
+        Branch rest = new Branch(size - from);
+        rest.takeFrom(this, from);
+        resize(size);
+        return rest;
+    }
+
+    @Override
+    Branch splitOff(Key from) {
+        Branch rest = cut(rank(from));
+        if (size > 0) {
+            // This child starts before the key, so it keeps a row.
+            tally(children[size - 1], -1);
+            Node tail = children[size - 1].splitOff(from);
+            adopt(size - 1);
+            if (tail.size > 0) {
+                rest.add(0, tail);
+            }
+        }
+        return rest;
+    }
+
+    @Override
+    boolean isSparse() {
+        return size < MAX_CHILDREN / 3;
+    }
+
+    @Override
+    boolean absorb(Node next) {
+        if (size + next.size > MAX_CHILDREN * 7 / 8) {
+            return false;
+        }
+        resize(size + next.size);
+        takeFrom((Branch) next, 0);
+        return true;
+    }
+
+    @Override
+    void measure(double[] into, int slot) {
+        Boxes.clear(into, slot);
+        for (int i = 0; i < size; i++) {
+            Boxes.include(into, slot, Boxes.south(boxes, i), Boxes.west(boxes, i));
+            Boxes.include(into, slot, Boxes.north(boxes, i), Boxes.east(boxes, i));
+        }
+    }
+
+    @Override
+    long count() {
+        return count;
+    }
+
+    @Override
+    long rowBytes() {
+        return rowBytes;
+    }
+
+    @Override
+    long memoryBytes() {
+        return OBJECT_BYTES + 3 * ARRAY_HEADER_BYTES + (long) CHILD_BYTES * capacity() + memoryBelow;
+    }
+
+    @Override
+    Key keyOfRow(long rank) {
+        int slot = 0;
+        long rest = rank;
+        while (rest >= children[slot].count()) {
+            rest -= children[slot++].count();
+        }
+        return children[slot].keyOfRow(rest);
+    }
+
+    @Override
+    int firstFrom(Key key) {
+        return Math.max(0, rank(key) - 1);
+    }
+
+    @Override
+    int compareId(int slot, Probe probe) {
+        return children[slot].compareId(0, probe);
+    }
+
+    private int route(Probe probe) {
+        int at = find(probe);
+        return at >= 0 ? at : Math.max(0, ~at - 1);
+    }
+
+    private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last) {
+        Block full = (Block) children[slot];
+        if (last && slot == size - 1 && at == full.size) {
+            // Probably a load in key order: this block stays full, and the next will be about as large.
+            int bytes = Math.max(row.length, Math.min(Block.MAX_BYTES, full.rows.length));
+            tally(full, -1);
+            full.trim();
+            tally(full, 1);
+            add(size, blockWith(probe, row, full.size, bytes));
+        } else if (full.size == 1 || (row.length > Block.MAX_BYTES / 2 && (at == 0 || at == full.size))) {
+            add(slot + Math.min(at, 1), blockWith(probe, row, 1, row.length));
+        } else {
+            cutChild(slot, row.length > Block.MAX_BYTES / 2 ? at : full.size / 2);
+            put(probe, row, last);
+        }
+    }
+
+    private static Block blockWith(Probe probe, byte[] row, int capacity, int byteCapacity) {
+        Block block = new Block(capacity, byteCapacity);
+        block.insert(0, probe, row, false);
+        return block;
+    }
+
+    private void cutChild(int slot, int from) {
+        tally(children[slot], -1);
+        Node rest = children[slot].cut(from);
+        adopt(slot);
+        add(slot + 1, rest);
+    }
+
+    private boolean mergeWithNext(int slot) {
+        if (slot < 0 || slot + 1 >= size) {
+            return false;
+        }
+        Node next = children[slot + 1];
+        tally(children[slot], -1);
+        tally(next, -1);
+        boolean merged = children[slot].absorb(next);
+        tally(children[slot], 1);
+        tally(next, 1);
+        if (merged) {
+            drop(slot + 1);
+            children[slot].measure(boxes, slot);
+        }
+        return merged;
+    }
+
+    private void drop(int slot) {
+        tally(children[slot], -1);
+        size--;
+        copy(this, slot + 1, slot, size - slot);
+        Arrays.fill(children, size, size + 1, null);
+    }
+
+    /** Moves the other branch's children from {@code from} on, into room that is already there. */
+    private void takeFrom(Branch other, int from) {
+        copy(other, from, size, other.size - from);
+        for (int i = from; i < other.size; i++) {
+            tally(other.children[i], 1);
+            other.tally(other.children[i], -1);
+        }
+        size += other.size - from;
+        other.size = from;
+    }
+
+    /** Counts a child that is new, or was taken out of the totals and then changed. */
+    private void adopt(int slot) {
+        tally(children[slot], 1);
+        copyFirstKey(slot);
+        children[slot].measure(boxes, slot);
+    }
+
+    /** As {@link #adopt}, for a child that only gained this row. */
+    private void grew(int slot, Probe probe, byte[] row) {
+        tally(children[slot], 1);
+        if (probe.cell() <= cell(slot)) {
+            copyFirstKey(slot);
+        }
+        Boxes.include(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0));
+    }
+
+    private void copyFirstKey(int slot) {
+        keys[2 * slot] = children[slot].cell(0);
+        keys[2 * slot + 1] = children[slot].hash(0);
+    }
+
+    private void tally(Node child, int sign) {
+        count += sign * child.count();
+        rowBytes += sign * child.rowBytes();
+        memoryBelow += sign * child.memoryBytes();
+    }
+
+    private void copy(Branch source, int from, int to, int slots) {
+        System.arraycopy(source.children, from, children, to, slots);
+        System.arraycopy(source.keys, 2 * from, keys, 2 * to, 2 * slots);
+        System.arraycopy(source.boxes, Boxes.WIDTH * from, boxes, Boxes.WIDTH * to, Boxes.WIDTH * slots);
+    }
+
+    private void resize(int capacity) {
+        keys = Arrays.copyOf(keys, 2 * capacity);
+        children = Arrays.copyOf(children, capacity);
+        boxes = Arrays.copyOf(boxes, Boxes.WIDTH * capacity);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.meander.index;
+
+import dev.meander.geo.Circle;
+import dev.meander.geo.Degrees;
+import dev.meander.geo.Geo;
+
+/**
+ * Two ellipses in latitude and longitude, one wholly inside the circle and one around it. For a circle of 1 km they
+ * are about 15 cm apart.
+ *
+ * <p>With y and x the differences in latitude and longitude, the squared chord is {@code 4 sin²(y/2) + k 4 sin²(x/2)},
+ * where k is the product of the two latitudes' cosines. The ellipses take the largest and smallest k in the circle,
+ * and bound each sine by its angle.
+ */
+final class CircleSieve extends Sieve {
+    /** In column units: covers the rounding of both the centre and the item, on both axes. */
+    private static final double SLACK = 2;
+    /** Covers the arithmetic in floats. */
+    private static final double RELATIVE_SLACK = 1e-6;
+
+    private static final double SQUARE_UNITS = Block.UNITS_PER_DEGREE * Block.UNITS_PER_DEGREE;
+
+    private final double lat;
+    private final double lon;
+    private final int latUnits;
+    private final int lonUnits;
+    // An ellipse is y² + weight * x² <= limit, in column units.
+    private final float innerWeight;
+    private final float innerLimit;
+    private final float outerWeight;
+    private final float outerLimit;
+
+    CircleSieve(Circle circle) {
+        super(circle);
+        lat = circle.lat();
+        lon = circle.lon();
+        latUnits = Block.units(lat);
+        lonUnits = Block.units(lon);
+        double radians = Math.min(Math.PI, circle.radiusMeters() / Geo.EARTH_RADIUS_METERS);
+        double degrees = Math.toDegrees(radians);
+        double cos = Degrees.cos(lat);
+        double chord = Math.toDegrees(2 * Degrees.sin(degrees / 2));
+        double inner = chord * Block.UNITS_PER_DEGREE * (1 - RELATIVE_SLACK) - SLACK;
+        double outer = degrees * Block.UNITS_PER_DEGREE * (1 + RELATIVE_SLACK) + SLACK;
+        boolean everything = circle.radiusMeters() >= Geo.MAX_DISTANCE_METERS;
+        innerWeight = (float) (cos * Degrees.cos(Math.max(0, Math.abs(lat) - degrees)));
+        innerLimit = everything ? Float.MAX_VALUE : inner > 0 ? (float) (inner * inner) : -1;
+        outerLimit = (float) (outer * outer);
+        if (Math.abs(lat) + degrees < 90 - 1e-6) {
+            double widest = Math.PI / 2 * Math.min(1, radians / cos);
+            outerWeight = (float) (cos * Degrees.cos(Math.abs(lat) + degrees) * (1 - widest * widest / 12));
+        } else {
+            outerWeight = 0;
+        }
+    }
+
+    @Override
+    boolean misses(double[] boxes, int slot) {
+        double y = positive(latToMiddle(boxes, slot) - halfHeight(boxes, slot));
+        double x = positive(lonToMiddle(boxes, slot) - halfWidth(boxes, slot));
+        return (y * y + outerWeight * x * x) * SQUARE_UNITS > outerLimit;
+    }
+
+    @Override
+    boolean holds(double[] boxes, int slot) {
+        double y = latToMiddle(boxes, slot) + halfHeight(boxes, slot);
+        double x = lonToMiddle(boxes, slot) + halfWidth(boxes, slot);
+        return (y * y + innerWeight * x * x) * SQUARE_UNITS <= innerLimit;
+    }
+
+    @Override
+    long select(Block block, long candidates) {
+        int[] columns = block.columns;
+        int stride = block.stride;
+        long pastInner = 0;
+        long pastOuter = 0;
+        for (int row = block.size - 1; row >= 0; row--) {
+            float y = (float) (columns[row] - latUnits);
+            float x = (float) (columns[stride + row] - lonUnits);
+            y *= y;
+            x *= x;
+            // Sign bits in place of branches, which the rim would make unpredictable.
+            pastInner = pastInner << 1 | Float.floatToRawIntBits(innerLimit - y - innerWeight * x) >>> 31;
+            pastOuter = pastOuter << 1 | Float.floatToRawIntBits(outerLimit - y - outerWeight * x) >>> 31;
+        }
+        return (candidates & ~pastInner) | settle(block, candidates & pastInner & ~pastOuter);
+    }
+
+    private double latToMiddle(double[] boxes, int slot) {
+        return Math.abs((Boxes.south(boxes, slot) + Boxes.north(boxes, slot)) / 2 - lat);
+    }
+
+    private double lonToMiddle(double[] boxes, int slot) {
+        double apart = Math.abs((Boxes.west(boxes, slot) + Boxes.east(boxes, slot)) / 2 - lon);
+        return 180 - Math.abs(180 - apart);
+    }
+
+    private static double halfHeight(double[] boxes, int slot) {
+        return (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) / 2;
+    }
+
+    private static double halfWidth(double[] boxes, int slot) {
+        return (Boxes.east(boxes, slot) - Boxes.west(boxes, slot)) / 2;
+    }
+
+    private static double positive(double x) {
+        return (x + Math.abs(x)) / 2;
+    }
+}

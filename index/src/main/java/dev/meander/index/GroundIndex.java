@@ -1,0 +1,158 @@
+package dev.meander.index;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items of one range, as searches read them: a tree of blocks for each layer. Rows are in the layout of {@link
+ * Rows}, and an item's cell must be that of its row's position. For one thread at a time.
+ */
+public final class GroundIndex {
+    private static final int SAMPLES_PER_PART = 64;
+
+    private final Map<String, Layer> layers = new LinkedHashMap<>();
+    private long count;
+    private long rowBytes;
+    private long memoryBytes;
+    private boolean mayRepeat;
+
+    /** A copy of the row. */
+    public byte @Nullable [] get(long cell, ItemName name) {
+        Probe probe = Probe.of(cell, name);
+        Block block = blockOf(name, probe);
+        int at = block == null ? -1 : block.find(probe);
+        return block == null || at < 0 ? null : block.copy(at);
+    }
+
+    /** 0 if the item is not in that cell. */
+    public long version(long cell, ItemName name) {
+        Probe probe = Probe.of(cell, name);
+        Block block = blockOf(name, probe);
+        int at = block == null ? -1 : block.find(probe);
+        return block == null || at < 0 ? 0 : Rows.version(block.rows, block.start(at));
+    }
+
+    /** Copies the row in, over any that the item has in that cell. Puts in key order leave the blocks full. */
+    public void put(long cell, ItemName name, byte[] row) {
+        Layer layer = layers.computeIfAbsent(name.layer(), Layer::new);
+        tally(layer, -1);
+        layer.put(Probe.of(cell, name), row);
+        tally(layer, 1);
+    }
+
+    /** Returns the row. */
+    public byte @Nullable [] remove(long cell, ItemName name) {
+        Layer layer = layers.get(name.layer());
+        if (layer == null) {
+            return null;
+        }
+        tally(layer, -1);
+        byte[] row = layer.remove(Probe.of(cell, name));
+        tally(layer, 1);
+        if (layer.isEmpty()) {
+            layers.remove(layer.name);
+        }
+        return row;
+    }
+
+    /** Moves the items at or after the key to a new index. Cuts one path of each layer's tree and shares the rest. */
+    public GroundIndex splitOff(Key from) {
+        GroundIndex rest = new GroundIndex();
+        rest.mayRepeat = mayRepeat;
+        for (Layer layer : layers.values()) {
+            tally(layer, -1);
+            Layer moved = layer.splitOff(from);
+            tally(layer, 1);
+            if (!moved.isEmpty()) {
+                rest.layers.put(moved.name, moved);
+                rest.tally(moved, 1);
+            }
+        }
+        layers.values().removeIf(Layer::isEmpty);
+        return rest;
+    }
+
+    public long count() {
+        return count;
+    }
+
+    /** Of ids and values. */
+    public long bytes() {
+        return rowBytes - count * Rows.HEADER_BYTES;
+    }
+
+    /** Heap in use, spare room included. */
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Says that one name may be here in two cells, so that replies ask the client to look for repeats. */
+    public void setMayRepeat(boolean mayRepeat) {
+        this.mayRepeat = mayRepeat;
+    }
+
+    public boolean mayRepeat() {
+        return mayRepeat;
+    }
+
+    /**
+     * The {@code parts - 1} rising keys that cut the items into about equal parts, none empty; fewer if there are too
+     * few items.
+     */
+    public List<Key> quantiles(int parts) {
+        long step = Math.max(1, count / ((long) Math.max(parts, 8) * SAMPLES_PER_PART));
+        List<Key> sample = new ArrayList<>();
+        long rank = step / 2;
+        for (Layer layer : layers.values()) {
+            for (; rank < layer.root.count(); rank += step) {
+                sample.add(layer.root.keyOfRow(rank));
+            }
+            rank -= layer.root.count();
+        }
+        sample.sort(Comparator.naturalOrder());
+        List<Key> cuts = new ArrayList<>();
+        for (int part = 1; part < parts && !sample.isEmpty(); part++) {
+            Key key = sample.get((int) ((long) sample.size() * part / parts));
+            if ((cuts.isEmpty() ? sample.getFirst() : cuts.getLast()).isBefore(key)) {
+                cuts.add(key);
+            }
+        }
+        return cuts;
+    }
+
+    /** The layers with these distinct names, or all if there are none. */
+    Collection<Layer> layers(Collection<String> names) {
+        if (names.isEmpty()) {
+            return layers.values();
+        }
+        List<Layer> found = new ArrayList<>(names.size());
+        for (String name : names) {
+            Layer layer = layers.get(name);
+            if (layer != null) {
+                found.add(layer);
+            }
+        }
+        return found;
+    }
+
+    private @Nullable Block blockOf(ItemName name, Probe probe) {
+        Layer layer = layers.get(name.layer());
+        return layer == null ? null : layer.root.blockOf(probe);
+    }
+
+    private void tally(Layer layer, int sign) {
+        if (!layer.isEmpty()) {
+            count += sign * layer.root.count();
+            rowBytes += sign * layer.root.rowBytes();
+            memoryBytes += sign * layer.memoryBytes();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package dev.meander.index;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.Rows;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a search has chosen, as sets of rows of blocks. Nothing is copied until the choice is final. */
+final class Hits {
+    int size;
+    Layer[] layers = new Layer[64];
+    Block[] blocks = new Block[64];
+    long[] rows = new long[64];
+
+    private long[] undecided = new long[0];
+    private boolean withValues;
+    private long bytes;
+
+    void start(boolean withValues) {
+        this.withValues = withValues;
+    }
+
+    /** Lets go of the blocks, which may belong to a range that is about to be dropped. */
+    void clear() {
+        Arrays.fill(layers, 0, size, null);
+        Arrays.fill(blocks, 0, size, null);
+        size = 0;
+        bytes = 0;
+    }
+
+    boolean withValues() {
+        return withValues;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    void add(Layer layer, Block block, long chosen) {
+        bytes += bytes(block, chosen);
+        if (size > 0 && blocks[size - 1] == block && Long.compareUnsigned(rows[size - 1], chosen & -chosen) < 0) {
+            rows[size - 1] |= chosen;
+            return;
+        }
+        if (size == rows.length) {
+            layers = Arrays.copyOf(layers, 2 * size);
+            blocks = Arrays.copyOf(blocks, 2 * size);
+            rows = Arrays.copyOf(rows, 2 * size);
+        }
+        layers[size] = layer;
+        blocks[size] = block;
+        rows[size++] = chosen;
+    }
+
+    void dropValues() {
+        withValues = false;
+        recount();
+    }
+
+    /** Drops the rows at or after the key. */
+    void keepBefore(Key stop) {
+        for (int i = 0; i < size; i++) {
+            rows[i] &= Block.first(blocks[i].rank(stop));
+        }
+        recount();
+    }
+
+    /**
+     * Keeps the rows with the lowest keys that fit in the room, and always those of the first key. Works like
+     * quickselect, so that the layers need no merging.
+     *
+     * @return the lowest key dropped, if any
+     */
+    @Nullable
+    Key shrinkTo(long room) {
+        if (undecided.length < size) {
+            undecided = new long[rows.length];
+        }
+        System.arraycopy(rows, 0, undecided, 0, size);
+        Key stop = null;
+        long kept = 0;
+        for (Key pivot = middleUndecided(); pivot != null; pivot = middleUndecided()) {
+            long upToPivot = kept;
+            boolean lowest = kept == 0;
+            for (int i = 0; i < size; i++) {
+                if (undecided[i] != 0) {
+                    upToPivot += bytes(blocks[i], undecided[i] & upTo(blocks[i], pivot));
+                    lowest = lowest && (undecided[i] & Block.first(blocks[i].rank(pivot))) == 0;
+                }
+            }
+            boolean fits = upToPivot <= room || lowest;
+            for (int i = 0; i < size; i++) {
+                if (undecided[i] != 0) {
+                    undecided[i] &= fits ? ~upTo(blocks[i], pivot) : Block.first(blocks[i].rank(pivot));
+                }
+            }
+            kept = fits ? upToPivot : kept;
+            stop = fits ? stop : pivot;
+        }
+        if (stop != null) {
+            keepBefore(stop);
+        }
+        return stop;
+    }
+
+    /** The size of these rows in a reply. */
+    int bytes(Block block, long chosen) {
+        int total = 0;
+        if (withValues) {
+            // Each run of rows has two edges: its start and its end.
+            for (long edges = chosen ^ chosen << 1; edges != 0; edges &= edges - 1) {
+                total -= block.start(Long.numberOfTrailingZeros(edges));
+                edges &= edges - 1;
+                total += block.start(Long.numberOfTrailingZeros(edges));
+            }
+        } else {
+            for (long rest = chosen; rest != 0; rest &= rest - 1) {
+                total += Rows.HEADER_BYTES + Rows.idBytes(block.rows, block.start(Long.numberOfTrailingZeros(rest)));
+            }
+        }
+        return total;
+    }
+
+    private void recount() {
+        bytes = 0;
+        for (int i = 0; i < size; i++) {
+            bytes += bytes(blocks[i], rows[i]);
+        }
+    }
+
+    private static long upTo(Block block, Key key) {
+        int count = block.rank(key);
+        while (count < block.size && block.cell(count) == key.cell() && block.hash(count) == key.hash()) {
+            count++;
+        }
+        return Block.first(count);
+    }
+
+    private @Nullable Key middleUndecided() {
+        int total = 0;
+        for (int i = 0; i < size; i++) {
+            total += Long.bitCount(undecided[i]);
+        }
+        int skip = total / 2;
+        for (int i = 0; i < size; i++) {
+            if (skip < Long.bitCount(undecided[i])) {
+                return blocks[i].key(Long.numberOfTrailingZeros(Long.expand(1L << skip, undecided[i])));
+            }
+            skip -= Long.bitCount(undecided[i]);
+        }
+        return null;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.meander.index;
+
+import dev.meander.geo.Key;
+import org.jspecify.annotations.Nullable;
+
+/** The items of one layer in one range. */
+final class Layer {
+    /** This object, its name and its entry in the range's map. */
+    private static final int OBJECT_BYTES = 120;
+
+    final String name;
+    Branch root = new Branch(1);
+
+    Layer(String name) {
+        this.name = name;
+    }
+
+    void put(Probe probe, byte[] row) {
+        if (!root.put(probe, row, true)) {
+            remove(probe);
+            root.put(probe, row, true);
+        }
+        if (root.size > Branch.MAX_CHILDREN) {
+            Branch above = new Branch(2);
+            above.add(0, root);
+            above.cutIfOverfull(0, true);
+            root = above;
+        }
+    }
+
+    byte @Nullable [] remove(Probe probe) {
+        byte[] row = root.remove(probe);
+        shorten();
+        return row;
+    }
+
+    Layer splitOff(Key from) {
+        Layer rest = new Layer(name);
+        rest.root = root.splitOff(from);
+        rest.shorten();
+        shorten();
+        return rest;
+    }
+
+    boolean isEmpty() {
+        return root.size == 0;
+    }
+
+    long memoryBytes() {
+        return OBJECT_BYTES + name.length() + root.memoryBytes();
+    }
+
+    private void shorten() {
+        while (root.size == 1 && root.children[0] instanceof Branch only) {
+            root = only;
+        }
+    }
+}

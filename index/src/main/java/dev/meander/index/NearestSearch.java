@@ -1,0 +1,112 @@
+package dev.meander.index;
+
+import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import java.util.Collection;
+import java.util.PriorityQueue;
+
+/**
+ * The nearest N names, best first over the trees of all parts at once. A row is taken only when nothing unopened can
+ * come before it, so rows come out in their final order, the first copy of a name is its nearest, and the radius
+ * plays no part in the cost.
+ */
+final class NearestSearch {
+    private static final double FIRST_HORIZON_METERS = 32;
+
+    private final Circle circle;
+    private final Collection<String> layerNames;
+    private final Frontier frontier;
+    private final SeenNames seen;
+    private final Hits hits;
+    private final SpanSet answered;
+    private final PriorityQueue<Pile> piles = new PriorityQueue<>();
+    /** Every part within this distance has been opened. */
+    private double horizon = -1;
+
+    NearestSearch(
+            Circle circle,
+            Collection<String> layerNames,
+            Frontier frontier,
+            SeenNames seen,
+            Hits hits,
+            SpanSet answered) {
+        this.circle = circle;
+        this.layerNames = layerNames;
+        this.frontier = frontier;
+        this.seen = seen;
+        this.hits = hits;
+        this.answered = answered;
+    }
+
+    /** Returns the distance of the last row if the limit was reached, and the circle's radius if not. */
+    double run(Survey survey, int limit) {
+        frontier.start(circle);
+        seen.start(limit);
+        openHome(survey);
+        while (true) {
+            Pile nearest = piles.peek();
+            double exact = nearest == null ? Double.POSITIVE_INFINITY : nearest.distance;
+            double bound = frontier.bound();
+            if (exact > horizon && bound > horizon) {
+                if (horizon == circle.radiusMeters()) {
+                    return horizon;
+                }
+                widen(survey, limit);
+            } else if (bound <= exact) {
+                frontier.expand(piles);
+            } else {
+                take(piles.remove());
+                if (seen.size() == limit) {
+                    return exact;
+                }
+            }
+        }
+    }
+
+    /** Most searches end well inside the part that holds their centre, and never need a covering. */
+    private void openHome(Survey survey) {
+        long cell = circle.cell();
+        Ground.Part home = survey.next(new Span(new Key(cell, 0), new Key(cell + 1, 0)));
+        if (home != null) {
+            open(home);
+            double clearance = circle.clearanceMeters(home.span());
+            horizon = clearance > 0 ? Math.min(clearance, circle.radiusMeters()) : -1;
+        }
+    }
+
+    /** Steps out about as far as the rows so far suggest, since each part asked for may have to be loaded. */
+    private void widen(Survey survey, int limit) {
+        double step = Math.clamp(Math.sqrt(limit / (seen.size() + 1.0)), 1.5, 4);
+        horizon = Math.min(circle.radiusMeters(), Math.max(FIRST_HORIZON_METERS, step * horizon));
+        for (Span covered : circle.withRadius(horizon).covering()) {
+            for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
+                open(part);
+            }
+        }
+    }
+
+    private void open(Ground.Part part) {
+        answered.add(part.span());
+        for (Layer layer : part.index().layers(layerNames)) {
+            frontier.add(new Source(layer, part.span()));
+        }
+    }
+
+    private void take(Pile pile) {
+        if (pile.node instanceof Branch branch) {
+            requeue(pile.open(branch));
+        } else if (seen.add(pile.source.layer(), (Block) pile.node, pile.at())) {
+            hits.add(pile.source.layer(), (Block) pile.node, 1L << pile.at());
+        }
+        pile.advance();
+        requeue(pile);
+    }
+
+    private void requeue(Pile pile) {
+        if (!pile.isEmpty()) {
+            piles.add(pile);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.meander.index;
+
+import dev.meander.geo.Key;
+
+/** A node of a layer's tree: entries in key order, which are rows in a block and children in a branch. */
+abstract sealed class Node permits Block, Branch {
+    static final int ARRAY_HEADER_BYTES = 16;
+
+    int size;
+    /** Cell and hash of each entry. A child's is that of its first row. */
+    long[] keys;
+
+    Node(int capacity) {
+        keys = new long[2 * capacity];
+    }
+
+    /** Rows in and under this node. */
+    abstract long count();
+
+    abstract long rowBytes();
+
+    abstract long memoryBytes();
+
+    /** Moves the entries from this one on to a new node. */
+    abstract Node cut(int from);
+
+    /** Moves the rows at or after the key to a new node. Either may end up empty. */
+    abstract Node splitOff(Key from);
+
+    abstract boolean isSparse();
+
+    /** Takes over the entries of the next sibling, if that leaves room to grow. */
+    abstract boolean absorb(Node next);
+
+    /** Writes the smallest box that holds every row; see {@link Boxes}. */
+    abstract void measure(double[] boxes, int slot);
+
+    /** The key of the row that has this many before it. */
+    abstract Key keyOfRow(long rank);
+
+    abstract int compareId(int entry, Probe probe);
+
+    /** The first entry that can hold a row at or after the key. */
+    abstract int firstFrom(Key key);
+
+    final long cell(int entry) {
+        return keys[2 * entry];
+    }
+
+    final long hash(int entry) {
+        return keys[2 * entry + 1];
+    }
+
+    final Key key(int entry) {
+        return new Key(cell(entry), hash(entry));
+    }
+
+    final int capacity() {
+        return keys.length / 2;
+    }
+
+    /** How many entries are before the key. */
+    final int rank(Key key) {
+        return rank(key.cell(), key.hash());
+    }
+
+    final int rank(long cell, long hash) {
+        int low = 0;
+        int high = size;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (cell(middle) < cell || (cell(middle) == cell && hash(middle) < hash)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** The entry that is, or starts with, this item; or else the complement of where such an entry would go. */
+    final int find(Probe probe) {
+        int at = rank(probe.cell(), probe.hash());
+        for (; at < size && cell(at) == probe.cell() && hash(at) == probe.hash(); at++) {
+            int order = compareId(at, probe);
+            if (order >= 0) {
+                return order == 0 ? at : ~at;
+            }
+        }
+        return ~at;
+    }
+}

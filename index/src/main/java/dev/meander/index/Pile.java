@@ -1,0 +1,55 @@
+package dev.meander.index;
+
+/**
+ * Consecutive entries of a node whose rows are all on one position, often just one row. It stands for its first
+ * entry, so a pile of any size takes one place in a queue and is read only as far as it is needed.
+ */
+final class Pile implements Comparable<Pile> {
+    final Source source;
+    final Node node;
+    final double distance;
+    private final int end;
+    /** Whether the first and last entries may hold keys outside the source's span. */
+    private final boolean straddles;
+
+    private int at;
+
+    Pile(Source source, Node node, int from, int end, boolean straddles, double distance) {
+        this.source = source;
+        this.node = node;
+        this.at = from;
+        this.end = end;
+        this.straddles = straddles;
+        this.distance = distance;
+    }
+
+    int at() {
+        return at;
+    }
+
+    boolean isEmpty() {
+        return at >= end;
+    }
+
+    void advance() {
+        at++;
+    }
+
+    /** The entries of the first child. */
+    Pile open(Branch branch) {
+        Node child = branch.children[at];
+        int from = straddles ? child.firstFrom(source.span().start()) : 0;
+        int to = straddles ? child.rank(source.span().end()) : child.size;
+        return new Pile(source, child, from, to, straddles, distance);
+    }
+
+    /** By distance, then key: the order of the answer. */
+    @Override
+    public int compareTo(Pile other) {
+        if (distance != other.distance) {
+            return distance < other.distance ? -1 : 1;
+        }
+        int order = Long.compare(node.cell(at), other.node.cell(other.at));
+        return order != 0 ? order : Long.compare(node.hash(at), other.node.hash(other.at));
+    }
+}

@@ -1,0 +1,77 @@
+package dev.meander.index;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+
+/** Answers queries from the indexes of one server. It reuses its buffers, so it serves one thread. */
+public final class Searcher {
+    public static final int MAX_LIMIT = 10_000;
+    public static final int DEFAULT_PAGE_BYTES = 256 << 10;
+    public static final int MAX_PAGE_BYTES = 1 << 20;
+    /** A nearest search cannot stop halfway, so past this size it leaves out the values. */
+    public static final int MAX_NEAREST_BYTES = 8 << 20;
+
+    private final Hits hits = new Hits();
+    private final Frontier frontier = new Frontier();
+    private final SeenNames seen = new SeenNames();
+    private final RowWriter writer = new RowWriter();
+
+    /**
+     * Fills in the reply's layers, answered, may_repeat and page_full. The rows are valid until the next search.
+     *
+     * @return the distance of the last row if a limit was reached, and the request's radius otherwise
+     * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes with a box
+     */
+    public double search(QueryRequest request, Area area, Ground ground, QueryReply.Builder reply) {
+        Collection<String> layers =
+                request.getLayersCount() > 1 ? new LinkedHashSet<>(request.getLayersList()) : request.getLayersList();
+        SpanSet answered = new SpanSet();
+        double radius = area instanceof Circle circle ? circle.radiusMeters() : request.getRadiusM();
+        hits.start(!request.getWithoutValues());
+        try {
+            if (request.getLimit() == 0) {
+                AreaSearch search = new AreaSearch(area, layers, pageBytes(request), hits, answered);
+                reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
+            } else {
+                radius = new NearestSearch(nearestCircle(request, area), layers, frontier, seen, hits, answered)
+                        .run(new Survey(ground), request.getLimit());
+                if (hits.bytes() > MAX_NEAREST_BYTES) {
+                    hits.dropValues();
+                    reply.setPageFull(true);
+                }
+            }
+            writer.write(hits, reply);
+        } finally {
+            hits.clear();
+            frontier.clear();
+            seen.clear();
+        }
+        for (Span span : answered.spans()) {
+            reply.addAnswered(Wire.of(span));
+        }
+        return radius;
+    }
+
+    private static int pageBytes(QueryRequest request) {
+        long asked = Integer.toUnsignedLong(request.getPageBytes());
+        return asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
+    }
+
+    private static Circle nearestCircle(QueryRequest request, Area area) {
+        long limit = Integer.toUnsignedLong(request.getLimit());
+        if (limit > MAX_LIMIT) {
+            throw new IllegalArgumentException("limit must be at most " + MAX_LIMIT + ", not " + limit);
+        }
+        if (area instanceof Circle circle) {
+            return circle;
+        }
+        throw new IllegalArgumentException("a search in a box takes no limit");
+    }
+}
