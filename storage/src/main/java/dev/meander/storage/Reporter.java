@@ -1,0 +1,82 @@
+package dev.meander.storage;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** Carries results from the disk's threads to the loop, until the first failure or the close. */
+final class Reporter {
+    interface Work {
+        void run() throws Exception;
+    }
+
+    private final Executor loop;
+    private final DataFolder folder;
+    private final Consumer<Throwable> onFailure;
+    private final AtomicBoolean stopped = new AtomicBoolean();
+
+    Reporter(Executor loop, DataFolder folder, Consumer<Throwable> onFailure) {
+        this.loop = loop;
+        this.folder = folder;
+        this.onFailure = onFailure;
+    }
+
+    void deliver(List<Runnable> callbacks) {
+        loop.execute(() -> {
+            for (Runnable callback : callbacks) {
+                if (!stopped()) {
+                    callback.run();
+                }
+            }
+        });
+    }
+
+    /** Runs the work unless the disk has stopped, and stops the disk if it throws. */
+    void guard(Work work) {
+        try {
+            if (!stopped()) {
+                work.run();
+            }
+        } catch (Throwable failure) {
+            boolean first = !stopped.getAndSet(true);
+            if (failure instanceof DamagedDiskException damage) {
+                folder.condemn(damage);
+            }
+            if (first) {
+                onFailure.accept(failure);
+            }
+        }
+    }
+
+    /** Waits for another disk thread's result, and throws if the disk stops first. */
+    <T> T await(CompletableFuture<T> result) {
+        while (true) {
+            try {
+                return result.get(50, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                checkRunning();
+            } catch (InterruptedException | ExecutionException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    void checkRunning() {
+        if (stopped()) {
+            throw new IllegalStateException("the disk has stopped");
+        }
+    }
+
+    boolean stopped() {
+        return stopped.get();
+    }
+
+    void stop() {
+        stopped.set(true);
+    }
+}

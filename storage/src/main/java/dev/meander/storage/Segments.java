@@ -1,0 +1,200 @@
+package dev.meander.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's files: one endless row of sectors, cut into numbered segments of one size. A segment is written in full
+ * before it is used, so a sync moves no metadata and cannot run out of space. One thread writes; another may tidy.
+ */
+final class Segments implements AutoCloseable {
+    /** Enough for half a second of a bulk import. */
+    private static final int MAX_SPARES = 12;
+
+    /** Linux caches a file in pieces as large as the writes that made it, and a sync walks every piece it touches. */
+    private static final int BLANK_SECTORS_PER_WRITE = 32;
+
+    private static final String SUFFIX = ".log";
+
+    /** How the files are cut and synced. */
+    record Medium(int segmentSectors, Sync sync) {
+        static final Medium STANDARD = new Medium((4 << 20) / Sector.BYTES, file -> file.force(false));
+    }
+
+    interface Sync {
+        void sync(FileChannel file) throws IOException;
+    }
+
+    private final Path dir;
+    private final Medium medium;
+    private final int sectors;
+
+    // Segments first to last exist, and their names are durable.
+    private long first;
+    private volatile long last;
+
+    private @Nullable FileChannel open;
+    private long openNumber = -1;
+    private ByteBuffer cached = ByteBuffer.allocate(0);
+    private long cachedNumber = -1;
+
+    /** Takes the segments from the one that holds {@code start} on. */
+    Segments(Path dir, Medium medium, long start) {
+        this.dir = dir;
+        this.medium = medium;
+        this.sectors = medium.segmentSectors;
+        long newest = start / sectors - 1;
+        first = newest + 1;
+        while (Files.exists(file(newest + 1))) {
+            newest++;
+        }
+        last = newest;
+        while (Files.exists(file(first - 1))) {
+            first--;
+        }
+    }
+
+    /** For recovery: see {@link LogReader.Input}. */
+    @Nullable
+    ByteBuffer sector(long position) throws IOException {
+        long number = position / sectors;
+        if (number > last) {
+            return null;
+        }
+        if (number != cachedNumber) {
+            Path file = file(number);
+            if (Files.size(file) != segmentBytes()) {
+                throw new DamagedDiskException(file + " has " + Files.size(file) + " bytes, not " + segmentBytes());
+            }
+            cached = ByteBuffer.wrap(Files.readAllBytes(file));
+            cachedNumber = number;
+        }
+        return cached.slice((int) (position % sectors) * Sector.BYTES, Sector.BYTES);
+    }
+
+    /**
+     * Makes the disk agree with what recovery read. The last group may be in the page cache alone, and after a failed
+     * sync the cache even calls it clean, so it is written again. What is left of a torn group is erased, or a later
+     * tear could splice the two into one that looks whole.
+     */
+    void settle(LogReader.Contents contents) throws IOException {
+        ByteBuffer blank = Sector.blanks(1);
+        for (long position = contents.lastGroup(); position < contents.tornEnd(); position++) {
+            ByteBuffer sector = position < contents.end() ? sector(position) : null;
+            write(position, sector == null ? blank.clear() : sector);
+        }
+        for (long number = contents.lastGroup() / sectors; number <= last; number++) {
+            select(number);
+        }
+        sync();
+        DataFolder.syncDirectory(dir);
+        cached = ByteBuffer.allocate(0);
+        cachedNumber = -1;
+    }
+
+    /** Makes the segments up to the one that holds this position. May be tried again after a failure. */
+    void extendTo(long position) throws IOException {
+        while (last < position / sectors) {
+            addBlank(position / sectors);
+        }
+    }
+
+    void write(long position, ByteBuffer bytes) throws IOException {
+        int end = bytes.limit();
+        for (long at = position * Sector.BYTES; bytes.position() < end; ) {
+            FileChannel file = select(at / segmentBytes());
+            long offset = at % segmentBytes();
+            bytes.limit((int) Math.min(end, bytes.position() + segmentBytes() - offset));
+            at += file.write(bytes, offset);
+        }
+    }
+
+    /** Makes all that was written safe. */
+    void sync() {
+        try {
+            if (open != null) {
+                medium.sync.sync(open);
+            }
+        } catch (IOException e) {
+            throw new DamagedDiskException("syncing " + file(openNumber) + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Turns the segments wholly before {@code retired} into spares beyond {@code end}, the log's end. */
+    synchronized void recycle(long retired, long end) throws IOException {
+        // The segment that the log last wrote to stays, since it is still open.
+        for (; first < Math.min(retired, end - 1) / sectors; first++) {
+            if (last - end / sectors < MAX_SPARES) {
+                addLast(file(first));
+            } else {
+                Files.delete(file(first));
+            }
+        }
+    }
+
+    /** Has the next segment ready once the current one is half full. */
+    void prepare(long end) throws IOException {
+        extendTo(end + sectors / 2);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    private synchronized void addBlank(long wanted) throws IOException {
+        if (last >= wanted) {
+            return;
+        }
+        Path unfinished = dir.resolve("next.tmp");
+        try {
+            try (FileChannel file = FileChannel.open(unfinished, CREATE, WRITE)) {
+                ByteBuffer blanks = Sector.blanks(BLANK_SECTORS_PER_WRITE);
+                while (file.position() < segmentBytes()) {
+                    int from = (int) (file.position() % Sector.BYTES);
+                    int count = (int) Math.min(blanks.capacity() - from, segmentBytes() - file.position());
+                    file.write(blanks.slice(from, count));
+                }
+                file.force(true);
+            }
+            addLast(unfinished);
+        } finally {
+            Files.deleteIfExists(unfinished);
+        }
+    }
+
+    private synchronized void addLast(Path segment) throws IOException {
+        Files.move(segment, file(last + 1), ATOMIC_MOVE);
+        DataFolder.syncDirectory(dir);
+        last = last + 1;
+    }
+
+    private FileChannel select(long number) throws IOException {
+        if (open == null || number != openNumber) {
+            sync();
+            close();
+            open = FileChannel.open(file(number), WRITE);
+            openNumber = number;
+        }
+        return open;
+    }
+
+    private long segmentBytes() {
+        return (long) sectors * Sector.BYTES;
+    }
+
+    private Path file(long number) {
+        return dir.resolve(HexFormat.of().toHexDigits(number, 10) + SUFFIX);
+    }
+}

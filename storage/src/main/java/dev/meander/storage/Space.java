@@ -1,0 +1,105 @@
+package dev.meander.storage;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node alive on a full disk. Below the reserve the server takes no writes, so it does not fill the disk
+ * itself. If something else does, the ballast is deleted, which leaves room for elections, leases and a restart.
+ */
+final class Space {
+    private static final Logger LOG = LoggerFactory.getLogger(Space.class);
+    private static final long MAX_RESERVE_BYTES = 512 << 20;
+    private static final long MAX_BALLAST_BYTES = 64 << 20;
+    private static final int BALLAST_STEP_BYTES = 1 << 20;
+    private static final long RETRY_NANOS = 200_000_000;
+
+    interface Attempt {
+        void run() throws IOException;
+    }
+
+    private final Path ballast;
+    private final FileStore volume;
+    private final long reserveBytes;
+    private final Reporter reporter;
+    private final AtomicInteger waiting = new AtomicInteger();
+    private volatile boolean aboveReserve = true;
+
+    Space(Path ballast, Reporter reporter) throws IOException {
+        this.ballast = ballast;
+        this.reporter = reporter;
+        this.volume = Files.getFileStore(ballast.getParent());
+        this.reserveBytes = Math.min(MAX_RESERVE_BYTES, volume.getTotalSpace() / 8);
+    }
+
+    boolean hasRoom() {
+        return aboveReserve && waiting.get() == 0;
+    }
+
+    /** Looks at the free space, and grows the ballast by a step towards the size of the data. */
+    void check(long storedBytes) throws IOException {
+        long free = volume.getUsableSpace();
+        boolean above = free >= reserveBytes;
+        if (above != aboveReserve) {
+            LOG.warn("{} has {} MiB free; writes need {} MiB", volume, free >> 20, reserveBytes >> 20);
+            aboveReserve = above;
+        }
+        long size = ballast.toFile().length();
+        if (free < BALLAST_STEP_BYTES) {
+            Files.deleteIfExists(ballast);
+        } else if (free > 2 * reserveBytes && size <= Math.min(storedBytes, MAX_BALLAST_BYTES - 1)) {
+            // Random, because some file systems store zeros in no space.
+            byte[] step = new byte[BALLAST_STEP_BYTES];
+            new SplittableRandom().nextBytes(step);
+            unlessFull(() -> Files.write(ballast, step, CREATE, APPEND));
+        }
+    }
+
+    /** False if it failed for want of space. */
+    boolean unlessFull(Attempt attempt) throws IOException {
+        try {
+            attempt.run();
+            return true;
+        } catch (IOException e) {
+            if (meansFull(e.getMessage()) || volume.getUsableSpace() < BALLAST_STEP_BYTES) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** The attempt must be safe to repeat. */
+    void retryWhileFull(Attempt attempt) throws IOException {
+        if (unlessFull(attempt)) {
+            return;
+        }
+        LOG.warn("{} is full; waiting for space", volume);
+        waiting.incrementAndGet();
+        try {
+            do {
+                if (!Files.deleteIfExists(ballast)) {
+                    LockSupport.parkNanos(RETRY_NANOS);
+                }
+                reporter.checkRunning();
+            } while (!unlessFull(attempt));
+        } finally {
+            waiting.decrementAndGet();
+        }
+    }
+
+    /** Java gives the cause of an I/O error only as text. */
+    static boolean meansFull(@Nullable String message) {
+        return message != null && (message.contains("No space left") || message.contains("quota exceeded"));
+    }
+}
