@@ -92,7 +92,9 @@ public final class ClusterMap {
         for (Route old : List.copyOf(routes(span))) {
             long ahead = hint.getRange().getGeneration() - old.range().getGeneration();
             boolean sameRange = old.range().getId() == hint.getRange().getId();
-            boolean newerLeader = sameRange && hint.getLeader() != 0 && hint.getTerm() > old.hint.getTerm();
+            boolean newerLeader = sameRange
+                    && hint.getLeader() != 0
+                    && (hint.getTerm() > old.hint.getTerm() || old.hint.getLeader() == 0);
             if (ahead > 0) {
                 if (sameRange && !newerLeader) {
                     best = withLeaderOf(old.hint, hint);

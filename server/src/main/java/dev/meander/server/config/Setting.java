@@ -38,6 +38,20 @@ public enum Setting {
             1,
             10_000_000,
             "Writes in progress on one server, past which more are refused as overloaded"),
+    REPAIR_MS("repair.after-ms", 30_000, 1000, 604_800_000, "Silence after which a server's replicas are replaced"),
+    ZONE_REPAIR_MS(
+            "repair.zone-after-ms",
+            1_800_000,
+            1000,
+            604_800_000,
+            "The same for a zone of several servers that is silent as a whole"),
+    MERGE_MS("merge.after-ms", 20_000, 100, 604_800_000, "How long small neighbours must be cold before they merge"),
+    BUSY_MS(
+            "placement.busy-ms",
+            50,
+            1,
+            1000,
+            "Milliseconds of work a second below which servers are balanced by size alone"),
     CONFIRM_MS(
             "start.confirm-ms",
             3000,

@@ -1,0 +1,90 @@
+package dev.meander.placement;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.RangeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Which ranges are searched together. It follows from their spans alone, so it is kept until one of them changes. */
+final class Adjacency {
+    static final Adjacency NONE = new Adjacency(List.of());
+
+    private static final double ALONG_CURVE = 0.04;
+    /** The leaf cells of about 150 m square. Neighbours along the curve that are this small are searched as one. */
+    private static final long TINY_CELLS = 1L << 28;
+
+    private static final double ALONG_CURVE_TINY = 0.4;
+
+    /** {@code share} of the searches that start in range {@code from} also reach range {@code to}. */
+    record Link(int from, int to, float share) {
+        int other(int one) {
+            return one == from ? to : from;
+        }
+    }
+
+    private final List<Span> spans;
+    private final long[] starts;
+    private final Map<Span, long[]> probes = new HashMap<>();
+    private final List<List<Link>> links = new ArrayList<>();
+
+    /** Has no links until each piece has been {@linkplain #connect connected}. */
+    Adjacency(List<Piece> pieces) {
+        spans = pieces.stream().map(piece -> piece.span).toList();
+        starts = spans.stream().mapToLong(span -> span.start().cell()).toArray();
+        spans.forEach(span -> links.add(new ArrayList<>()));
+    }
+
+    boolean fits(List<Piece> pieces) {
+        return pieces.size() == spans.size()
+                && pieces.stream().allMatch(piece -> piece.span.equals(spans.get(piece.index)));
+    }
+
+    /** Both those that leave the piece and those that reach it. */
+    List<Link> links(Piece piece) {
+        return links.get(piece.index);
+    }
+
+    /** Returns the estimated cost in microseconds. */
+    double connect(Piece piece, Adjacency earlier) {
+        int from = piece.index;
+        boolean tiny = piece.span.end().cell() - piece.span.start().cell() < TINY_CELLS;
+        if (from + 1 < starts.length) {
+            link(from, from + 1, tiny ? ALONG_CURVE_TINY : ALONG_CURVE);
+        }
+        if (piece.kind != RangeKind.GROUND) {
+            return 0.1;
+        }
+        long[] known = earlier.probes.get(piece.span);
+        long[] cells = known == null ? Probes.around(piece.span) : known;
+        probes.put(piece.span, cells);
+        int[] reached = new int[cells.length];
+        double[] shares = new double[cells.length];
+        int count = 0;
+        for (int probe = 0; probe < cells.length; probe++) {
+            int found = Arrays.binarySearch(starts, cells[probe]);
+            int to = Math.max(0, found >= 0 ? found : -found - 2);
+            int slot = 0;
+            while (slot < count && reached[slot] != to) {
+                slot++;
+            }
+            count = Math.max(count, slot + 1);
+            reached[slot] = to;
+            shares[slot] += Probes.weight(probe);
+        }
+        for (int slot = 0; slot < count; slot++) {
+            if (reached[slot] != from) {
+                link(from, reached[slot], shares[slot]);
+            }
+        }
+        return known == null ? 20 : 5;
+    }
+
+    private void link(int from, int to, double share) {
+        Link link = new Link(from, to, (float) share);
+        links.get(from).add(link);
+        links.get(to).add(link);
+    }
+}

@@ -1,0 +1,41 @@
+package dev.meander.placement;
+
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeLoad;
+import dev.meander.wire.Server;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the planner knows of a cluster.
+ *
+ * @param ranges in key order; read once, from first to last
+ * @param complete false while many ranges have yet to report, when only repairs are safe to plan
+ * @param steady false just after a server has joined, when more are likely to follow
+ * @param forecast the bulk import that is expected or running
+ */
+public record ClusterState(
+        List<ServerState> servers,
+        List<RangeState> ranges,
+        boolean complete,
+        boolean steady,
+        @Nullable Forecast forecast) {
+
+    /** @param up whether it reports and has confirmed its disk */
+    public record ServerState(Server server, boolean up, boolean hasRoom, long silentMillis) {}
+
+    /**
+     * @param leader a node id, or 0 when no leader has reported lately
+     * @param pending an order that was sent and does not show in the descriptor yet
+     * @param ageMillis time since the range was made or split
+     * @param coldMillis time since then, or since it was last {@link Policy#WARM}
+     */
+    public record RangeState(
+            RangeDescriptor range,
+            long leader,
+            RangeLoad load,
+            @Nullable Order pending,
+            long ageMillis,
+            long coldMillis) {}
+}

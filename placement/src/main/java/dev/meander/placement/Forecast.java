@@ -1,0 +1,89 @@
+package dev.meander.placement;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.RangeKind;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** Where the items of a bulk import will fall, and where to cut the ground for them. */
+public final class Forecast {
+    /** The fullness of a planned range: too much for two to merge, with room for the sample to be wrong. */
+    private static final double LEAST_FILL = 0.5;
+
+    private static final double MOST_FILL = 0.8;
+
+    private final long[] cells;
+    private final double fullnessPerCell;
+    private final double homes;
+    private final long[] cuts;
+
+    /** @param sample the cells of the ground keys of a uniform sample of the items; not empty */
+    public Forecast(long[] sample, long items, long bytes, Policy policy) {
+        cells = sample.clone();
+        Arrays.sort(cells);
+        fullnessPerCell = policy.fullness(RangeKind.GROUND, (double) items, (double) bytes) / cells.length;
+        // A small sample cannot order more homes than it could order ground ranges.
+        homes = Math.min(cells.length, policy.fullness(RangeKind.HOME, (double) items, 0) / MOST_FILL);
+        cuts = chooseCuts();
+    }
+
+    /** An import of a range or two splits as it goes sooner than a layout is made. */
+    public boolean isWorthPlanning() {
+        return fullnessPerCell * cells.length > 3;
+    }
+
+    /** In full ranges. */
+    double size(Span span) {
+        return fullnessPerCell
+                * (firstAtOrAfter(cells, span.end().cell())
+                        - firstAtOrAfter(cells, span.start().cell()));
+    }
+
+    /** How many homes the items need. */
+    double homes() {
+        return homes;
+    }
+
+    /** The cuts strictly inside the span, of about {@code atMost} spread over all the ground. */
+    long[] cutsInside(Span span, int atMost) {
+        int stride = Math.max(1, Math.ceilDiv(cuts.length, atMost));
+        return LongStream.range(
+                        firstAtOrAfter(cuts, span.start().cell() + 1),
+                        firstAtOrAfter(cuts, span.end().cell()))
+                .filter(index -> index % stride == stride - 1)
+                .map(index -> cuts[(int) index])
+                .toArray();
+    }
+
+    /** Each cut is on the edge of the largest S2 cell that the fill allows, which keeps ranges square. */
+    private long[] chooseCuts() {
+        int least = (int) Math.clamp(LEAST_FILL / fullnessPerCell, 1, cells.length);
+        int most = (int) Math.clamp(MOST_FILL / fullnessPerCell, least, cells.length);
+        LongStream.Builder chosen = LongStream.builder();
+        int from = 0;
+        while (cells.length - from > most) {
+            boolean lastTwo = cells.length - from < 2 * least;
+            long low = cells[from + (lastTwo ? Math.max(1, (cells.length - from) / 3) : least) - 1];
+            long high = cells[from + (lastTwo ? Math.max(1, (cells.length - from) * 2 / 3) : most)];
+            // A pile on one point cannot be cut by cell. It gets a range that ends just after it.
+            long cut = low == high ? high + 1 : high & -Long.highestOneBit(low ^ high);
+            chosen.add(cut);
+            from = firstAtOrAfter(cells, cut);
+        }
+        return chosen.build().toArray();
+    }
+
+    private static int firstAtOrAfter(long[] sorted, long value) {
+        int low = 0;
+        int high = sorted.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (sorted[middle] < value) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.meander.placement;
+
+import dev.meander.protocol.RangeKind;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Evens out who leads the ranges of one kind. A server that leads too much may only have busy neighbours, so
+ * leadership is passed along a path of servers to one that leads too little.
+ */
+final class Leaders {
+    private static final int GIVERS = 32;
+    private static final int HANDOVERS_PER_GIVER = 4;
+    private static final int SEARCH_STEPS = 600;
+    /** In mean servers: smaller differences are noise. */
+    private static final double BAND = 0.2;
+    /** Work above this many mean servers' makes a server shed leaders, which takes no copying. */
+    private static final double OVERWORKED = 1.35;
+
+    private record Handover(Site from, Piece piece) {}
+
+    private final Sites sites;
+    private final Territories territories;
+    private final Orders orders;
+    private final double workUnit;
+    private final double[] loads;
+    private final List<List<Piece>> led = new ArrayList<>();
+
+    Leaders(Sites sites, Territories territories, Policy policy, Orders orders) {
+        this.sites = sites;
+        this.territories = territories;
+        this.orders = orders;
+        workUnit = Score.workUnit(sites, policy);
+        loads = new double[sites.all.size()];
+        for (Site site : sites.all) {
+            led.add(new ArrayList<>());
+            loads[site.index] = 3 * Math.max(0, (site.calmWork + site.surgeWork) / workUnit - OVERWORKED);
+        }
+    }
+
+    /** Takes every piece. */
+    void note(Piece piece) {
+        boolean handing = piece.state.pending() != null && piece.state.pending().getLead() != 0;
+        Site leader = sites.get(handing ? piece.state.pending().getLead() : piece.state.leader());
+        if (!piece.goal.contains(leader)) {
+            return;
+        }
+        loads[leader.index] += weight(piece);
+        if (!piece.busy && piece.arrived() && !piece.pinned) {
+            led.get(leader.index).add(piece);
+        }
+    }
+
+    /** A mean server leads about 1. */
+    private double weight(Piece piece) {
+        double bySize = Policy.COPIES * piece.size / territories.unit();
+        return piece.kind == RangeKind.HOME
+                ? bySize
+                : bySize / 2 + 4 * Policy.leaderWork(piece.state.load()) / workUnit;
+    }
+
+    List<Site> givers() {
+        return sites.staying.stream()
+                .filter(site -> !led.get(site.index).isEmpty())
+                .sorted(Comparator.comparingDouble(site -> -loads[site.index]))
+                .limit(GIVERS)
+                .toList();
+    }
+
+    void relieve(Site giver) {
+        led.get(giver.index).sort(Comparator.comparingDouble(piece -> -weight(piece)));
+        int handed = 0;
+        while (handed < HANDOVERS_PER_GIVER && handOver(giver)) {
+            handed++;
+        }
+    }
+
+    private boolean handOver(Site giver) {
+        Map<Site, Handover> reached = new LinkedHashMap<>();
+        Deque<Site> frontier = new ArrayDeque<>(List.of(giver));
+        int steps = 0;
+        while (!frontier.isEmpty() && steps < SEARCH_STEPS) {
+            Site from = frontier.remove();
+            for (Piece piece : led.get(from.index)) {
+                steps++;
+                for (Site to : piece.busy ? List.<Site>of() : piece.now) {
+                    if (to == giver || to == from || !to.accepts() || (from != giver && reached.containsKey(to))) {
+                        continue;
+                    }
+                    Handover last = new Handover(from, piece);
+                    if (evensOut(to, last, reached)) {
+                        order(to, last, reached);
+                        return true;
+                    }
+                    if (reached.putIfAbsent(to, last) == null) {
+                        frontier.add(to);
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Whether the path lowers the sum of the squares of the loads by more than noise would. */
+    private boolean evensOut(Site end, Handover last, Map<Site, Handover> reached) {
+        double change = 0;
+        double passedOn = 0;
+        double handed = 0;
+        Site at = end;
+        for (Handover step = last; step != null; step = reached.get(at)) {
+            double weight = weight(step.piece);
+            change += squareChange(at, weight - passedOn);
+            passedOn = weight;
+            handed = Math.max(handed, weight);
+            at = step.from;
+        }
+        return change + squareChange(at, -passedOn) < -2 * BAND * handed - 1e-4;
+    }
+
+    private double squareChange(Site site, double gain) {
+        return gain * (2 * loads[site.index] + gain);
+    }
+
+    private void order(Site end, Handover last, Map<Site, Handover> reached) {
+        Site to = end;
+        for (Handover step = last; step != null; step = reached.get(to)) {
+            orders.add(step.piece, step.piece.order().setLead(to.id));
+            loads[to.index] += weight(step.piece);
+            loads[step.from.index] -= weight(step.piece);
+            to = step.from;
+        }
+    }
+}

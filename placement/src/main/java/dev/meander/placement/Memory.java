@@ -1,0 +1,39 @@
+package dev.meander.placement;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What a round of planning leaves for the next: above all, where ranges are headed. Moves are rationed, so a territory
+ * changes hands over many rounds. Losing this costs only a little planning.
+ */
+public final class Memory {
+    public static final Memory NONE = new Memory(0, 0, new TreeMap<>(), Adjacency.NONE);
+
+    /** Kept by span, so that the pieces of a split inherit it. */
+    record Goal(Span span, List<Long> nodes) {}
+
+    final int round;
+    /** Identifies the servers that the goals were chosen among. */
+    final long membership;
+
+    final Adjacency ground;
+    private final NavigableMap<Key, Goal> goals;
+
+    Memory(int round, long membership, NavigableMap<Key, Goal> goals, Adjacency ground) {
+        this.round = round;
+        this.membership = membership;
+        this.goals = goals;
+        this.ground = ground;
+    }
+
+    /** Empty for ground that is not headed anywhere. */
+    List<Long> goalAt(Key key) {
+        Map.Entry<Key, Goal> entry = goals.floorEntry(key);
+        return entry != null && entry.getValue().span.contains(key) ? entry.getValue().nodes : List.of();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.meander.placement;
+
+import dev.meander.protocol.RangeKind;
+import dev.meander.wire.Order;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes ranges towards their goals, one replica at a time and only as fast as the servers can copy in peace. */
+final class Moves {
+    /** The full ranges that one server may be sending, or receiving, at once. */
+    private static final double BUDGET = 3;
+    /** Repairs and surges have some budget to themselves, so they never queue behind slow balancing. */
+    private static final double URGENT_BUDGET = 5;
+
+    private static final double LEAST_COST = 0.04;
+    /** A range cannot split while it moves, so one that wants to is given this long first. */
+    private static final long SPLIT_FIRST_MILLIS = 3000;
+
+    private final Sites sites;
+    private final Policy policy;
+    private final Orders orders;
+    private final double[] sending;
+    private final double[] receiving;
+    private final List<Piece> urgent = new ArrayList<>();
+    private final List<Piece> others = new ArrayList<>();
+
+    Moves(Sites sites, Policy policy, Orders orders) {
+        this.sites = sites;
+        this.policy = policy;
+        this.orders = orders;
+        sending = new double[sites.all.size()];
+        receiving = new double[sites.all.size()];
+    }
+
+    /** Takes every piece, once the goals are final. */
+    void note(Piece piece) {
+        if (piece.arriving != null) {
+            charge(piece, piece.arriving);
+        }
+        if (piece.arrived() || piece.busy) {
+            return;
+        }
+        if (piece.kind == RangeKind.CONTROL) {
+            urgent.addFirst(piece);
+        } else {
+            (isUrgent(piece) ? urgent : others).add(piece);
+        }
+    }
+
+    List<Piece> queue() {
+        List<Piece> queue = new ArrayList<>(urgent);
+        queue.addAll(others);
+        return queue;
+    }
+
+    private static boolean isUrgent(Piece piece) {
+        return piece.surging || needsRepair(piece);
+    }
+
+    private static boolean needsRepair(Piece piece) {
+        return piece.now.size() < Policy.COPIES
+                || piece.now.stream()
+                        .anyMatch(site -> site.standing == Site.Standing.LOST && !piece.goal.contains(site));
+    }
+
+    void start(Piece piece) {
+        boolean wantsSplit = policy.heat(piece.state.load()) > 1 || piece.stored > 1;
+        if (!needsRepair(piece) && (piece.weakened() || (wantsSplit && piece.state.ageMillis() < SPLIT_FIRST_MILLIS))) {
+            return;
+        }
+        Site remove = piece.now.size() < piece.goal.size() ? null : toRemove(piece);
+        Site add = piece.now.size() > piece.goal.size() ? null : toAdd(piece, remove);
+        if (add != null) {
+            double budget = isUrgent(piece) ? URGENT_BUDGET : BUDGET;
+            int leader = sites.get(piece.state.leader()).index;
+            if (!add.accepts()
+                    || (piece.kind != RangeKind.CONTROL && Math.max(sending[leader], receiving[add.index]) >= budget)) {
+                return;
+            }
+            charge(piece, add);
+        }
+        orders.add(
+                piece,
+                piece.order()
+                        .setMove(Order.Move.newBuilder()
+                                .setAdd(add == null ? 0 : add.id)
+                                .setRemove(remove == null ? 0 : remove.id)));
+    }
+
+    /** The dead first, then one that shares its zone, and the leader last. */
+    private static @Nullable Site toRemove(Piece piece) {
+        return piece.now.stream()
+                .filter(site -> !piece.goal.contains(site))
+                .max(Comparator.comparing(Site::silent)
+                        .thenComparingInt(site -> site.zoneMates(piece.now, site))
+                        .thenComparing(site -> site.id != piece.state.leader()))
+                .orElse(null);
+    }
+
+    private static @Nullable Site toAdd(Piece piece, @Nullable Site remove) {
+        return piece.goal.stream()
+                .filter(site -> !piece.now.contains(site))
+                .min(Comparator.comparingInt(site -> site.zoneMates(piece.now, remove == null ? site : remove)))
+                .orElse(null);
+    }
+
+    private void charge(Piece piece, Site receiver) {
+        double cost = LEAST_COST + piece.stored;
+        sending[sites.get(piece.state.leader()).index] += cost;
+        receiving[receiver.index] += cost;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.meander.placement;
+
+import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Members;
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A range during one round of planning. */
+final class Piece {
+    final RangeState state;
+    final Span span;
+    final RangeKind kind;
+    /** Where its voters are, once the move in progress is over. */
+    final List<Site> now = new ArrayList<>(Policy.COPIES + 1);
+    /** Where they should be. */
+    final List<Site> goal = new ArrayList<>(Policy.COPIES + 1);
+    /** What a move has to copy, as a share of a full range. */
+    final double stored;
+    /** Microseconds a second on each replica, with the leader's extra spread over them. */
+    final double work;
+
+    /** Its place among the ranges of its kind. */
+    int index;
+    /** What it counts for when sizes are balanced. */
+    double size;
+
+    boolean surging;
+    /** Its goal is not to be changed for the sake of balance. */
+    boolean pinned;
+    /** It takes no order in this round: it has one, is changing, or has no leader. */
+    boolean busy;
+
+    @Nullable
+    Site arriving;
+
+    Piece(RangeState state, Sites sites, Policy policy) {
+        this.state = state;
+        RangeDescriptor range = state.range();
+        span = Wire.span(range);
+        kind = RangeKind.of(span.start());
+        stored = policy.fullness(
+                kind, (double) state.load().getItems(), (double) state.load().getBytes());
+        work = Policy.replicaWork(state.load()) + Policy.leaderWork(state.load()) / Policy.COPIES;
+        Members members = range.getMembers();
+        for (int i = 0; i < members.getVotersCount(); i++) {
+            now.add(sites.get(Ids.nodeOf(members.getVoters(i))));
+        }
+        Order pending = state.pending();
+        if (range.getJoining() != 0 || range.getLeaving() != 0) {
+            expect(sites, Ids.nodeOf(range.getJoining()), Ids.nodeOf(range.getLeaving()));
+        } else if (pending != null && pending.hasMove()) {
+            expect(sites, pending.getMove().getAdd(), pending.getMove().getRemove());
+        }
+        busy = pending != null || state.leader() == 0 || isChanging(range);
+    }
+
+    static boolean isChanging(RangeDescriptor range) {
+        return range.getMembers().getLearnersCount() > 0
+                || range.getMembers().getOldVotersCount() > 0
+                || range.getJoining() != 0
+                || range.getLeaving() != 0
+                || range.hasMerge()
+                || range.getFrozenInto() != 0;
+    }
+
+    private void expect(Sites sites, long add, long remove) {
+        if (remove != 0) {
+            now.remove(sites.get(remove));
+        }
+        if (add != 0 && !now.contains(sites.get(add))) {
+            arriving = sites.get(add);
+            now.add(arriving);
+        }
+    }
+
+    boolean arrived() {
+        return now.size() == goal.size() && now.containsAll(goal);
+    }
+
+    /** Whether a voter is silent, so that the group has none to spare. */
+    boolean weakened() {
+        for (int i = 0; i < now.size(); i++) {
+            if (now.get(i).silent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Order.Builder order() {
+        return Order.newBuilder()
+                .setRange(state.range().getId())
+                .setGeneration(state.range().getGeneration());
+    }
+}

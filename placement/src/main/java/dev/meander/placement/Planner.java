@@ -1,0 +1,214 @@
+package dev.meander.placement;
+
+import com.google.common.base.Suppliers;
+import dev.meander.geo.Key;
+import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.protocol.RangeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * One round of planning: a pure function from a cluster's state and the last round's {@link Memory} to a {@link Plan}.
+ * It first decides where every range should be, then orders as many steps that way as the servers can take. An event
+ * loop runs it a slice at a time.
+ */
+public final class Planner {
+    /** Ground is balanced in full ranges, and homes in shares of all names. */
+    private static final double LEAST_GROUND_UNIT = 1.5;
+
+    private static final double LEAST_HOME_UNIT = 1e-9;
+    /** A range is in a surge when it makes this much of a mean server's work, and far more than its size explains. */
+    private static final double SURGE_WORK = 0.03;
+
+    private static final double SURGE_DENSITY = 3;
+
+    private final ClusterState state;
+    private final Policy policy;
+    private final Memory memory;
+    private final Sites sites;
+    private final boolean sameServers;
+    private final Territories ground;
+    private final Territories homes;
+    private final Territories control;
+    private final List<Piece> pieces = new ArrayList<>();
+    private final Orders orders = new Orders();
+    private final Steps steps = new Steps();
+    private final NavigableMap<Key, Memory.Goal> goals = new TreeMap<>();
+    private Adjacency groundLinks;
+    private boolean changing;
+
+    public Planner(ClusterState state, Policy policy, Memory memory) {
+        this.state = state;
+        this.policy = policy;
+        this.memory = memory;
+        sites = new Sites(state.servers(), policy);
+        sameServers = sites.membership() == memory.membership;
+        ground = new Territories(sites, LEAST_GROUND_UNIT);
+        homes = new Territories(sites, LEAST_HOME_UNIT);
+        control = new Territories(sites, 1);
+        groundLinks = memory.ground;
+
+        steps.each(state::ranges, 1.5, this::take);
+        List.of(control, homes, ground).forEach(this::repair);
+        if (state.complete()) {
+            findSurges();
+            arrange(homes, RangeKind.HOME);
+            arrange(ground, RangeKind.GROUND);
+        }
+        Moves moves = new Moves(sites, policy, orders);
+        steps.each(() -> pieces, 0.3, piece -> {
+            moves.note(piece);
+            remember(piece);
+        });
+        steps.each(moves::queue, 1, moves::start);
+        if (state.complete()) {
+            List.of(homes, ground).forEach(this::balanceLeaders);
+        }
+    }
+
+    /** The whole round at once. */
+    public static Plan plan(ClusterState state, Policy policy, Memory memory) {
+        Planner planner = new Planner(state, policy, memory);
+        planner.advance(Double.POSITIVE_INFINITY);
+        return planner.result();
+    }
+
+    /** The settled rounds in a row after which every server has had its turn, and the cluster is truly settled. */
+    public static int roundsToSettle(int servers) {
+        return Balancer.roundsPerSweep(servers);
+    }
+
+    /** Works for roughly this long. True once the round is over. */
+    public boolean advance(double budgetMicros) {
+        return steps.advance(budgetMicros);
+    }
+
+    /** Only once the round is over. */
+    public Plan result() {
+        boolean settled = state.complete() && state.steady() && !changing && goals.isEmpty() && orders.given.isEmpty();
+        return new Plan(orders.given, settled, new Memory(memory.round + 1, sites.membership(), goals, groundLinks));
+    }
+
+    private void take(RangeState range) {
+        Piece piece = new Piece(range, sites, policy);
+        pieces.add(piece);
+        changing |= piece.busy || (piece.stored > 1 && range.load().getItems() > 1);
+        List<Site> goal = piece.now;
+        List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
+        if (!remembered.isEmpty()) {
+            List<Site> earlier = remembered.stream().map(sites::get).toList();
+            if (earlier.stream().allMatch(site -> site.accepts() || piece.now.contains(site))) {
+                goal = earlier;
+            }
+        }
+        Forecast forecast = state.forecast();
+        switch (piece.kind) {
+            case GROUND ->
+                ground.add(piece, Math.max(piece.stored, forecast == null ? 0 : forecast.size(piece.span)), goal);
+            case HOME -> homes.add(piece, Splits.width(piece.span), goal);
+            case CONTROL -> control.add(piece, 0, goal);
+        }
+    }
+
+    private void repair(Territories territories) {
+        steps.eachCosting(() -> territories.pieces, new Repair(sites, policy, territories)::mend);
+    }
+
+    private void findSurges() {
+        Supplier<Double> workUnit = Suppliers.memoize(() -> Score.workUnit(sites, policy));
+        steps.each(() -> ground.pieces, 0.05, piece -> {
+            if (piece.work / workUnit.get() > Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit())) {
+                ground.markSurging(piece);
+            }
+        });
+    }
+
+    /** Cuts the ranges of one kind and sets their goals. Placing waits until the coarse cuts are made. */
+    private void arrange(Territories territories, RangeKind kind) {
+        Supplier<Splits> splits =
+                Suppliers.memoize(() -> new Splits(sites.staying.size(), homes.pieces, state.forecast()));
+        List<Piece> uncut = new ArrayList<>();
+        steps.each(() -> territories.pieces, 0.3, piece -> {
+            if (split(piece, splits.get().coarse(piece))) {
+                uncut.add(piece);
+            }
+        });
+        Supplier<List<Piece>> whenCut =
+                () -> uncut.isEmpty() || territories.stored() > 1 ? territories.pieces : List.of();
+
+        Chain chain = new Chain(sites, territories);
+        Supplier<List<Piece>> chained = Suppliers.memoize(() ->
+                uncut.isEmpty() ? chain.piecesToPlace(kind == RangeKind.GROUND ? territories.total() : 0) : List.of());
+        steps.each(chained, 1, chain::place);
+        steps.eachCosting(chained, new Repair(sites, policy, territories)::mend);
+        if (kind == RangeKind.GROUND) {
+            Merges merges = new Merges(ground, policy, orders);
+            steps.each(whenCut, 0.2, merges::consider);
+            steps.once(merges::finish);
+        }
+        balance(territories, kind, whenCut);
+        steps.each(() -> uncut.isEmpty() && state.forecast() != null ? territories.pieces : List.of(), 0.5, piece -> {
+            if (piece.arrived()) {
+                split(piece, splits.get().fine(piece));
+            }
+        });
+    }
+
+    /** Whether the piece needs a split, which is ordered if it can take one now. */
+    private boolean split(Piece piece, long[] cuts) {
+        if (cuts.length == 0) {
+            return false;
+        }
+        changing = true;
+        // Replicas are added first: once for the range, rather than once for each of its pieces.
+        boolean replicated = piece.now.size() >= piece.goal.size() && piece.now.size() >= policy.minReplicas();
+        if (!piece.busy
+                && replicated
+                && state.steady()
+                && piece.now.stream().allMatch(site -> site.stays() || piece.goal.contains(site))) {
+            orders.add(piece, Splits.order(piece, cuts));
+        }
+        return true;
+    }
+
+    private void balance(Territories territories, RangeKind kind, Supplier<List<Piece>> toBalance) {
+        boolean worthwhile = sites.staying.size() > Policy.COPIES && state.steady();
+        if (!worthwhile) {
+            return;
+        }
+        Supplier<Adjacency> links = Suppliers.memoize(
+                () -> memory.ground.fits(territories.pieces) ? memory.ground : new Adjacency(territories.pieces));
+        steps.eachCosting(
+                () -> links.get() == memory.ground ? List.of() : territories.pieces,
+                piece -> links.get().connect(piece, memory.ground));
+        if (kind == RangeKind.GROUND) {
+            steps.once(() -> groundLinks = links.get());
+        }
+        Supplier<Balancer> balancer = Suppliers.memoize(
+                () -> new Balancer(sites, territories, links.get(), new Score(sites, territories, kind, policy)));
+        steps.eachCosting(
+                () -> toBalance.get().isEmpty() ? List.of() : balancer.get().turns(memory.round),
+                site -> balancer.get().takeTurn(site));
+    }
+
+    private void balanceLeaders(Territories territories) {
+        Supplier<Leaders> leaders = Suppliers.memoize(() -> new Leaders(sites, territories, policy, orders));
+        steps.each(() -> territories.pieces, 0.2, piece -> leaders.get().note(piece));
+        steps.each(
+                () -> leaders.get().givers(),
+                10 + sites.all.size() * 0.1,
+                site -> leaders.get().relieve(site));
+    }
+
+    private void remember(Piece piece) {
+        if (!piece.arrived()) {
+            goals.put(
+                    piece.span.start(),
+                    new Memory.Goal(
+                            piece.span, piece.goal.stream().map(site -> site.id).toList()));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.meander.placement;
+
+import dev.meander.protocol.RangeKind;
+import dev.meander.wire.RangeLoad;
+
+/**
+ * The settings that placement follows, and its measures of a range.
+ *
+ * @param busyMicros work a second below which a server is not worth relieving
+ * @param repairMillis silence after which a server's replicas are replaced
+ * @param zoneRepairMillis the same, for the servers of a zone that is silent as a whole
+ * @param mergeMillis how long ranges must have been cold before they merge
+ */
+public record Policy(
+        long maxItems,
+        long maxBytes,
+        double hotWrites,
+        double hotReadMicros,
+        int minReplicas,
+        double busyMicros,
+        long repairMillis,
+        long zoneRepairMillis,
+        long mergeMillis) {
+    public static final int COPIES = 3;
+
+    /** A range above this heat is not cold. */
+    public static final double WARM = 0.3;
+
+    static final int HOME_ITEMS_FACTOR = 4;
+    private static final double WRITE_MICROS_PER_REPLICA = 7;
+    private static final double WRITE_MICROS_TO_LEAD = 9;
+
+    /** Size as a share of the size at which the range splits. */
+    public double fullness(RangeKind kind, double items, double bytes) {
+        return Math.max(items / maxItems / (kind == RangeKind.HOME ? HOME_ITEMS_FACTOR : 1), bytes / maxBytes);
+    }
+
+    /** Load as a share of the load at which the range splits. */
+    public double heat(RangeLoad load) {
+        return Math.max(load.getWrites() / hotWrites, load.getReadMicros() / hotReadMicros);
+    }
+
+    /** Microseconds a second that each replica spends, given that clients spread their searches. */
+    public static double replicaWork(RangeLoad load) {
+        return load.getWrites() * WRITE_MICROS_PER_REPLICA + (double) load.getReadMicros() / COPIES;
+    }
+
+    /** What the leader spends on top of that. */
+    public static double leaderWork(RangeLoad load) {
+        return load.getWrites() * WRITE_MICROS_TO_LEAD;
+    }
+}

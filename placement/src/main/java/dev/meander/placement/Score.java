@@ -1,0 +1,106 @@
+package dev.meander.placement;
+
+import dev.meander.protocol.RangeKind;
+import java.util.List;
+
+/**
+ * What the balancer lowers: searches that need several servers, uneven size and work, and copying. All in units of
+ * one mean server. Every move lowers this one score by more than its price, so steady traffic cannot make ranges
+ * go back and forth.
+ */
+final class Score {
+    /** What a link costs, by the number of servers that hold both its ends. The last shared server counts most. */
+    private static final double[] CUT = {13.0 / 3, 4.0 / 3, 1.0 / 3, 0};
+
+    private static final double SIZE_BAND = 0.05;
+    private static final double SIZE_WEIGHT = 10;
+    private static final double CALM_BAND = 0.3;
+    private static final double CALM_WEIGHT = 2;
+    private static final double SURGE_BAND = 0.35;
+    private static final double SURGE_WEIGHT = 30;
+    private static final double COPY_PRICE = 0.2;
+    /** Even an empty range costs something to move, as a share of a full one. */
+    private static final double LEAST_COPY = 0.05;
+
+    private final Territories territories;
+    private final boolean ground;
+    private final double unit;
+    private final double workUnit;
+    private final double calmTotal;
+    private final double workTotal;
+    private final double[] calmAtStart;
+    private final double searchesPerSize;
+    private final double searchesPerMicro;
+    private final double copyPrice;
+
+    Score(Sites sites, Territories territories, RangeKind kind, Policy policy) {
+        this.territories = territories;
+        ground = kind == RangeKind.GROUND;
+        unit = territories.unit();
+        workUnit = workUnit(sites, policy);
+        calmAtStart = sites.all.stream().mapToDouble(site -> site.calmWork).toArray();
+        calmTotal = sites.all.stream().mapToDouble(site -> site.calmWork).sum() / Policy.COPIES;
+        workTotal = totalWork(sites) / Policy.COPIES;
+        // Searches are taken to follow the items, and up to half of them to follow the searches seen lately.
+        double reads = territories.pieces.stream()
+                .mapToDouble(piece -> piece.state.load().getReadMicros())
+                .sum();
+        double seen = 0.5 * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
+        searchesPerSize = (1 - seen) / unit;
+        searchesPerMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
+        copyPrice = COPY_PRICE / (ground ? unit : Math.max(1, unit * territories.stored()));
+    }
+
+    /** The work of a mean server, or of a busy one if that is more. */
+    static double workUnit(Sites sites, Policy policy) {
+        return Math.max(policy.busyMicros(), totalWork(sites) / Math.max(1, sites.staying.size()));
+    }
+
+    private static double totalWork(Sites sites) {
+        return sites.all.stream()
+                .mapToDouble(site -> site.calmWork + site.surgeWork)
+                .sum();
+    }
+
+    /** The cost of a server's imbalance, were it to gain this much size and work. */
+    double imbalance(Site site, double size, double calmWork, double surgeWork) {
+        double cost = SIZE_WEIGHT * beyond(Math.abs(territories.excess(site) + size / unit), SIZE_BAND);
+        if (ground) {
+            double calm = site.calmWork + calmWork - calmTotal * site.share;
+            double surge = calmAtStart[site.index] + site.surgeWork + surgeWork - workTotal * site.share;
+            cost += CALM_WEIGHT * beyond(calm / workUnit, CALM_BAND)
+                    + SURGE_WEIGHT * beyond(surge / workUnit, SURGE_BAND);
+        }
+        return cost;
+    }
+
+    private static double beyond(double value, double band) {
+        return value > band ? (value - band) * (value - band) : 0;
+    }
+
+    /** What is saved when the ends of a link go from sharing {@code shared} servers to sharing one more. */
+    double saving(Adjacency.Link link, int shared) {
+        if (shared >= Policy.COPIES) {
+            return 0;
+        }
+        Piece from = territories.pieces.get(link.from());
+        double searches = from.size * searchesPerSize + from.state.load().getReadMicros() * searchesPerMicro;
+        return searches * link.share() * (CUT[shared] - CUT[shared + 1]);
+    }
+
+    /** Negative when it calls off a copy that has not been made yet. */
+    double price(Piece piece, Site from, Site to) {
+        int copies = (piece.now.contains(from) ? 1 : 0) - (piece.now.contains(to) ? 1 : 0);
+        return copies * copyPrice * (LEAST_COPY + piece.stored);
+    }
+
+    static int shared(List<Site> one, List<Site> other) {
+        int shared = 0;
+        for (int i = 0; i < one.size(); i++) {
+            if (other.contains(one.get(i))) {
+                shared++;
+            }
+        }
+        return shared;
+    }
+}

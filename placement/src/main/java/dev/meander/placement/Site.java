@@ -1,0 +1,65 @@
+package dev.meander.placement;
+
+import java.util.List;
+
+/** A server during one round of planning. */
+final class Site {
+    enum Standing {
+        UP,
+        /** Serves, but takes no new replica. */
+        FULL,
+        /** Silent or starting, and expected back. */
+        AWAY,
+        DRAINING,
+        LOST
+    }
+
+    final int index;
+    final long id;
+    /** A server without a zone is a zone of its own. */
+    final int zone;
+
+    final Standing standing;
+    /** Its fair part of one copy of everything. All shares add up to the number of copies. */
+    double share;
+    /** Microseconds a second, on the replicas that it is meant to hold. */
+    double calmWork;
+    /** The same for ranges in a surge, which are kept apart so that a surge moves them and not the cold ground. */
+    double surgeWork;
+
+    Site(int index, long id, int zone, Standing standing) {
+        this.index = index;
+        this.id = id;
+        this.zone = zone;
+        this.standing = standing;
+    }
+
+    boolean accepts() {
+        return standing == Standing.UP;
+    }
+
+    boolean stays() {
+        return standing != Standing.DRAINING && standing != Standing.LOST;
+    }
+
+    boolean silent() {
+        return standing == Standing.AWAY || standing == Standing.LOST;
+    }
+
+    /** How many of the group, leaving out {@code except}, are in this server's zone. */
+    int zoneMates(List<Site> group, Site except) {
+        int mates = 0;
+        for (int i = 0; i < group.size(); i++) {
+            Site other = group.get(i);
+            if (other != except && other.zone == zone) {
+                mates++;
+            }
+        }
+        return mates;
+    }
+
+    /** Whether this server can take the place of {@code old} without crowding the group into fewer zones. */
+    boolean canReplace(Site old, List<Site> group) {
+        return accepts() && !group.contains(this) && zoneMates(group, old) <= old.zoneMates(group, old);
+    }
+}

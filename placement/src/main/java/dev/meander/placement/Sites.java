@@ -1,0 +1,107 @@
+package dev.meander.placement;
+
+import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.Site.Standing;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The servers of one round: what each may be used for, and its fair share. */
+final class Sites {
+    /** Ordered by zone and name. */
+    final List<Site> all = new ArrayList<>();
+    /** Those that neither drain nor are lost. */
+    final List<Site> staying;
+    /** Those that take new replicas, zone by zone. */
+    final List<List<Site>> acceptingByZone;
+
+    private final Map<Long, Site> byId = new HashMap<>();
+    private final Site stranger;
+
+    Sites(List<ServerState> servers, Policy policy) {
+        Map<String, List<ServerState>> zones = new LinkedHashMap<>();
+        servers.stream()
+                .sorted(Comparator.comparing(
+                                (ServerState state) -> state.server().getZone())
+                        .thenComparing(state -> state.server().getName()))
+                .forEach(state -> zones.computeIfAbsent(zoneOf(state.server()), zone -> new ArrayList<>())
+                        .add(state));
+        int zone = 0;
+        for (List<ServerState> members : zones.values()) {
+            long patience = isOut(members) ? policy.zoneRepairMillis() : policy.repairMillis();
+            for (ServerState state : members) {
+                Site site = new Site(all.size(), state.server().getId(), zone, standing(state, patience));
+                all.add(site);
+                byId.put(site.id, site);
+            }
+            zone++;
+        }
+        stranger = new Site(all.size(), 0, zone, Standing.AWAY);
+        staying = all.stream().filter(Site::stays).toList();
+        acceptingByZone = byZone(all.stream().filter(Site::accepts).toList());
+        all.add(stranger);
+        divideShares();
+    }
+
+    /** A node that the roster does not list counts as away, which leaves its ranges alone. */
+    Site get(long node) {
+        return byId.getOrDefault(node, stranger);
+    }
+
+    /** Changes when a server comes, goes or comes back from the dead. */
+    long membership() {
+        return staying.stream().mapToLong(site -> site.id).reduce(1, (hash, id) -> hash * 31 + id);
+    }
+
+    private static String zoneOf(Server server) {
+        return server.getZone().isEmpty() ? "server " + server.getName() : "zone " + server.getZone();
+    }
+
+    /** Several servers that fall silent together have more likely lost their network or power than their disks. */
+    private static boolean isOut(List<ServerState> zone) {
+        List<ServerState> active = zone.stream()
+                .filter(state -> state.server().getState() == Server.State.ACTIVE)
+                .toList();
+        return active.size() > 1 && active.stream().noneMatch(ServerState::up);
+    }
+
+    private static Standing standing(ServerState state, long patienceMillis) {
+        Server.State listed = state.server().getState();
+        if (listed == Server.State.GONE || state.silentMillis() > patienceMillis) {
+            return Standing.LOST;
+        }
+        if (listed == Server.State.DRAINING) {
+            return state.up() ? Standing.DRAINING : Standing.LOST;
+        }
+        if (!state.up()) {
+            return Standing.AWAY;
+        }
+        return state.hasRoom() ? Standing.UP : Standing.FULL;
+    }
+
+    private static List<List<Site>> byZone(List<Site> sites) {
+        Map<Integer, List<Site>> zones = new LinkedHashMap<>();
+        sites.forEach(site ->
+                zones.computeIfAbsent(site.zone, zone -> new ArrayList<>()).add(site));
+        return List.copyOf(zones.values());
+    }
+
+    /** Equal shares, but for zones so large that they would have to hold more copies than a zone may. */
+    private void divideShares() {
+        List<List<Site>> zones = new ArrayList<>(byZone(staying));
+        zones.sort(Comparator.comparingInt(zone -> -zone.size()));
+        double mostPerZone = Math.max(1, Policy.COPIES + 1 - zones.size());
+        double copies = Math.min(Policy.COPIES, staying.size());
+        int left = staying.size();
+        for (List<Site> zone : zones) {
+            double held = Math.min(mostPerZone, copies * zone.size() / left);
+            zone.forEach(site -> site.share = held / zone.size());
+            copies -= held;
+            left -= zone.size();
+        }
+    }
+}

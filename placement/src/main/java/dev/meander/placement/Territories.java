@@ -1,0 +1,103 @@
+package dev.meander.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The ranges of one kind, and how much of them each server is meant to hold. */
+final class Territories {
+    /** In key order. */
+    final List<Piece> pieces = new ArrayList<>();
+
+    private final Sites sites;
+    private final double leastUnit;
+    private final double[] sizes;
+    private final List<List<Piece>> held = new ArrayList<>();
+    private double total;
+    private double stored;
+
+    /** @param leastUnit a size so small that a difference of that much between servers hardly matters */
+    Territories(Sites sites, double leastUnit) {
+        this.sites = sites;
+        this.leastUnit = leastUnit;
+        sizes = new double[sites.all.size()];
+        sites.all.forEach(site -> held.add(new ArrayList<>()));
+    }
+
+    void add(Piece piece, double size, List<Site> goal) {
+        piece.index = pieces.size();
+        piece.size = size;
+        pieces.add(piece);
+        total += size;
+        stored += piece.stored;
+        goal.forEach(site -> give(piece, site));
+    }
+
+    void give(Piece piece, Site site) {
+        piece.goal.add(site);
+        held.get(site.index).add(piece);
+        account(piece, site, 1);
+    }
+
+    void take(Piece piece, Site site) {
+        piece.goal.remove(site);
+        account(piece, site, -1);
+    }
+
+    void aim(Piece piece, List<Site> goal) {
+        for (Site site : List.copyOf(piece.goal)) {
+            if (!goal.contains(site)) {
+                take(piece, site);
+            }
+        }
+        for (Site site : goal) {
+            if (!piece.goal.contains(site)) {
+                give(piece, site);
+            }
+        }
+    }
+
+    /** Sets a piece's work apart as part of a surge. */
+    void markSurging(Piece piece) {
+        piece.goal.forEach(site -> account(piece, site, -1));
+        piece.surging = true;
+        piece.goal.forEach(site -> account(piece, site, 1));
+    }
+
+    private void account(Piece piece, Site site, int sign) {
+        sizes[site.index] += sign * piece.size;
+        if (piece.surging) {
+            site.surgeWork += sign * piece.work;
+        } else {
+            site.calmWork += sign * piece.work;
+        }
+    }
+
+    /** The pieces whose goal includes the server. Those taken from it are weeded out here, where that is cheap. */
+    List<Piece> heldBy(Site site) {
+        List<Piece> kept = held.get(site.index).stream()
+                .filter(piece -> piece.goal.contains(site))
+                .distinct()
+                .toList();
+        held.set(site.index, new ArrayList<>(kept));
+        return kept;
+    }
+
+    double total() {
+        return total;
+    }
+
+    /** What one copy of everything really holds now, in full ranges. */
+    double stored() {
+        return stored;
+    }
+
+    /** What a mean server holds: the unit of every imbalance. */
+    double unit() {
+        return Math.max(leastUnit, total * Policy.COPIES / Math.max(Policy.COPIES, sites.staying.size()));
+    }
+
+    /** How far the server is above its fair share, in units. */
+    double excess(Site site) {
+        return (sizes[site.index] - total * site.share) / unit();
+    }
+}

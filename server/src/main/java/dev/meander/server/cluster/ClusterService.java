@@ -1,0 +1,140 @@
+package dev.meander.server.cluster;
+
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.JoinRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.Order;
+import dev.meander.wire.OrderBatch;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A server's part in the cluster: it joins, reports, gossips, and takes charge while it leads the control range. */
+public final class ClusterService {
+    private static final int MAX_FORWARDED = 2048;
+
+    private final Host host;
+    private final ControlRoute route;
+    private final Reporter reporter;
+    private final Membership membership;
+    private final Gossip gossip;
+    private @Nullable Controller controller;
+    private int forwarded;
+
+    public ClusterService(Host host) {
+        this.host = host;
+        route = new ControlRoute(host, this::answerHere);
+        reporter = new Reporter(host, route);
+        membership = new Membership(host, reporter::serversUp);
+        gossip = new Gossip(host);
+    }
+
+    public void tick() {
+        if (!membership.tick()) {
+            return;
+        }
+        Controller leading = controller();
+        if (leading != null) {
+            leading.tick();
+        }
+        gossip.tick();
+        reporter.tick();
+    }
+
+    public void handle(Link link, Message message) {
+        ControlRequest request = message.getControl();
+        Consumer<Message> reply = answer -> {
+            if (message.getCall() != 0) {
+                link.send(answer.toBuilder()
+                        .setCall(message.getCall())
+                        .setCluster(host.cluster())
+                        .build());
+            }
+        };
+        Link.Access needed = accessFor(request);
+        if (link.access().compareTo(needed) < 0) {
+            String what = request.getBodyCase() + " needs " + needed + " access";
+            reply.accept(failed(Failure.Code.UNAUTHORIZED, what.toLowerCase(Locale.ROOT)));
+        } else if (host.cluster() == 0) {
+            reply.accept(failed(Failure.Code.UNAVAILABLE, host.self().getName() + " has not joined a cluster yet"));
+        } else if (request.hasOrders()) {
+            execute(request.getOrders());
+        } else if (request.getJoin().getCluster() != 0) {
+            JoinRequest greeting = request.getJoin();
+            reply.accept(answered(ControlReply.newBuilder().setJoin(membership.greeted(greeting))));
+        } else if (request.getDirect()) {
+            reply.accept(answerHere(request));
+        } else {
+            forward(request, reply);
+        }
+    }
+
+    static Message answered(ControlReply.Builder reply) {
+        return Message.newBuilder().setControlReply(reply).build();
+    }
+
+    static Message failed(Failure.Code code, String why) {
+        return Wire.failed(code, why).build();
+    }
+
+    private static Link.Access accessFor(ControlRequest request) {
+        return switch (request.getBodyCase()) {
+            case STATUS -> Link.Access.READ;
+            case LAYOUT -> Link.Access.WRITE;
+            case DRAIN -> Link.Access.ADMIN;
+            case JOIN, REPORT, ORDERS, BODY_NOT_SET -> Link.Access.PEER;
+        };
+    }
+
+    private void forward(ControlRequest request, Consumer<Message> reply) {
+        if (forwarded >= MAX_FORWARDED) {
+            reply.accept(failed(Failure.Code.OVERLOADED, "too many requests are waiting for the control range"));
+            return;
+        }
+        forwarded++;
+        route.call(request, answer -> {
+            forwarded--;
+            if (request.hasStatus() && answer.hasFailure()) {
+                reply.accept(answered(
+                        ControlReply.newBuilder().setStatus(StatusReport.fromMapAlone(host, request.getStatus()))));
+            } else {
+                reply.accept(answer);
+            }
+        });
+    }
+
+    private Message answerHere(ControlRequest request) {
+        Controller leading = controller();
+        return leading == null ? route.misrouted() : leading.answer(request);
+    }
+
+    /** All that a controller knows is soft, so each spell of leadership starts with a new one. */
+    private @Nullable Controller controller() {
+        if (!host.leadsControl()) {
+            controller = null;
+        } else if (controller == null) {
+            controller = new Controller(host, this::execute);
+        }
+        return controller;
+    }
+
+    /** An order that was planned for another generation may no longer mean what it meant. */
+    private void execute(OrderBatch batch) {
+        Map<Long, Long> generations = new HashMap<>();
+        for (Host.LocalRange local : host.ranges()) {
+            generations.put(
+                    local.hint().getRange().getId(), local.hint().getRange().getGeneration());
+        }
+        for (Order order : batch.getOrdersList()) {
+            if (generations.getOrDefault(order.getRange(), -1L) == order.getGeneration()) {
+                host.execute(order);
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package dev.meander.server.cluster;
+
+import static dev.meander.server.cluster.ClusterService.answered;
+import static dev.meander.server.cluster.ClusterService.failed;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.Forecast;
+import dev.meander.placement.Policy;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Setting;
+import dev.meander.server.config.Settings;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainReply;
+import dev.meander.wire.DrainRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.JoinReply;
+import dev.meander.wire.LayoutReply;
+import dev.meander.wire.LayoutRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.OrderBatch;
+import dev.meander.wire.Report;
+import dev.meander.wire.ReportReply;
+import dev.meander.wire.Server;
+import dev.meander.wire.StatusRequest;
+import dev.meander.wire.WireKey;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** One spell as the leader of the control range. */
+final class Controller {
+    private static final int MAX_SAMPLE = 200_000;
+    /** A status costs about this much a range, fifty times over, so polling takes a small part of the loop. */
+    private static final long STATUS_REUSE_NANOS_PER_RANGE = 50_000;
+
+    private static final long SWEEP_NANOS = 10 * Timing.SECOND;
+
+    private final Host host;
+    private final Policy policy;
+    private final long epoch;
+    private final Roster roster;
+    private final Ledger ledger;
+    private final Planning planning;
+    private ClusterStatus status = ClusterStatus.getDefaultInstance();
+    private long statusExpiresNanos;
+    private long sweepNanos;
+
+    Controller(Host host, Consumer<OrderBatch> executeHere) {
+        this.host = host;
+        policy = policy(host.config().settings());
+        epoch = host.loop().random().nextLong();
+        roster = new Roster(host);
+        ledger = new Ledger(host, policy);
+        planning = new Planning(host, policy, roster, ledger, executeHere);
+    }
+
+    static Policy policy(Settings settings) {
+        return new Policy(
+                settings.get(Setting.RANGE_MAX_ITEMS),
+                settings.get(Setting.RANGE_MAX_BYTES),
+                (double) settings.get(Setting.RANGE_HOT_WRITES),
+                settings.get(Setting.RANGE_HOT_READ_MS) * 1000.0,
+                (int) settings.get(Setting.REPLICAS_MIN),
+                settings.get(Setting.BUSY_MS) * 1000.0,
+                settings.get(Setting.REPAIR_MS),
+                settings.get(Setting.ZONE_REPAIR_MS),
+                settings.get(Setting.MERGE_MS));
+    }
+
+    void tick() {
+        roster.refresh();
+        planning.tick();
+        if (host.loop().nanos() >= sweepNanos) {
+            sweepNanos = host.loop().nanos() + SWEEP_NANOS;
+            forgetOneDrained();
+        }
+    }
+
+    Message answer(ControlRequest request) {
+        return switch (request.getBodyCase()) {
+            case JOIN -> join(request.getJoin().getServer());
+            case REPORT -> report(request.getReport());
+            case STATUS -> status(request.getStatus());
+            case DRAIN -> drain(request.getDrain());
+            case LAYOUT -> layout(request.getLayout());
+            case ORDERS, BODY_NOT_SET -> failed(Failure.Code.INVALID, "not a request that the control range knows");
+        };
+    }
+
+    private Message join(Server server) {
+        if (server.getId() == 0
+                || server.getName().isEmpty()
+                || server.getAddress().isEmpty()) {
+            return failed(Failure.Code.INVALID, "a server needs an id, a name and an address to join");
+        }
+        JoinReply.Builder reply =
+                JoinReply.newBuilder().setCluster(host.cluster()).setServersUp(roster.up());
+        Server listed = roster.get(server.getId());
+        if (listed != null) {
+            reply.setEnrolled(true).setMap(ControlRoute.directions(host.map()).addServers(listed));
+        } else if (!roster.admit(server)) {
+            return failed(
+                    Failure.Code.CONFLICT,
+                    "a running server is already named " + server.getName() + "; stop it, or use another name");
+        }
+        return answered(ControlReply.newBuilder().setJoin(reply));
+    }
+
+    private Message report(Report report) {
+        roster.heard(report);
+        ReportReply.Builder reply = ReportReply.newBuilder().setEpoch(epoch).setServersUp(Math.max(1, roster.up()));
+        Server listed = roster.get(report.getServer().getId());
+        if (listed != null) {
+            reply.setServer(listed);
+        }
+        ledger.record(report);
+        return answered(ControlReply.newBuilder().setReport(reply));
+    }
+
+    private Message status(StatusRequest request) {
+        long now = host.loop().nanos();
+        if (now >= statusExpiresNanos) {
+            status = StatusReport.current(policy, roster.states(), ledger.view(), planning.settled());
+            statusExpiresNanos = now + status.getRangeCount() * STATUS_REUSE_NANOS_PER_RANGE;
+        }
+        return answered(ControlReply.newBuilder().setStatus(StatusReport.trim(status, request)));
+    }
+
+    private Message drain(DrainRequest request) {
+        Server server = roster.named(request.getName());
+        if (server == null) {
+            return failed(Failure.Code.INVALID, "no server is named " + request.getName());
+        }
+        Server.State wanted = request.getCancel() ? Server.State.ACTIVE : Server.State.DRAINING;
+        int left = replicasOn(server);
+        if (server.getState() != wanted) {
+            long others = roster.states().stream()
+                    .map(ServerState::server)
+                    .filter(other -> other.getState() == Server.State.ACTIVE && other.getId() != server.getId())
+                    .count();
+            if (wanted == Server.State.DRAINING && others < policy.minReplicas()) {
+                return failed(
+                        Failure.Code.CONFLICT,
+                        "draining " + server.getName() + " would leave " + others + " servers, and each range needs "
+                                + policy.minReplicas() + "; add a server first");
+            }
+            roster.propose(server.toBuilder().setState(wanted));
+        }
+        // Just after the change, a move towards the server may be ordered and not show yet.
+        boolean drained = left == 0 && host.loop().nanos() - roster.changedNanos() > Timing.SECOND;
+        return answered(ControlReply.newBuilder()
+                .setDrain(DrainReply.newBuilder()
+                        .setReplicasLeft(left)
+                        .setDone(server.getState() == wanted && (request.getCancel() || drained))));
+    }
+
+    /** A gap in the map counts as one more, since the range there may be on the server. */
+    private int replicasOn(Server server) {
+        int count = 0;
+        Key covered = Key.FIRST;
+        for (ClusterMap.Route route : host.map().routes(Span.ALL)) {
+            covered = route.span().start().equals(covered) ? route.span().end() : covered;
+            for (long replica : Wire.replicas(route.range().getMembers())) {
+                count += Ids.nodeOf(replica) == server.getId() ? 1 : 0;
+            }
+        }
+        return covered.equals(Key.END) ? count : count + 1;
+    }
+
+    /** A server that was drained and then switched off has left. */
+    private void forgetOneDrained() {
+        roster.states().stream()
+                .filter(state -> state.server().getState() == Server.State.DRAINING)
+                .filter(state -> state.silentMillis() > policy.repairMillis() && replicasOn(state.server()) == 0)
+                .findFirst()
+                .ifPresent(state -> roster.propose(state.server().toBuilder().setState(Server.State.GONE)));
+    }
+
+    private Message layout(LayoutRequest request) {
+        if (request.getSampleCount() > MAX_SAMPLE) {
+            return failed(Failure.Code.TOO_LARGE, "a layout's sample holds at most " + MAX_SAMPLE + " keys");
+        }
+        long[] cells =
+                request.getSampleList().stream().mapToLong(WireKey::getCell).toArray();
+        if (Arrays.stream(cells).anyMatch(cell -> !Span.GROUND.contains(new Key(cell, 0)))) {
+            return failed(Failure.Code.INVALID, "a layout's sample holds only ground keys");
+        }
+        if (request.getItems() < 0 || request.getBytes() < 0) {
+            return failed(Failure.Code.INVALID, "a layout's items and bytes are not negative");
+        }
+        if (cells.length > 0) {
+            Forecast forecast = new Forecast(cells, request.getItems(), request.getBytes(), policy);
+            if (forecast.isWorthPlanning()) {
+                planning.expect(forecast);
+            }
+        }
+        return answered(
+                ControlReply.newBuilder().setLayout(LayoutReply.newBuilder().setDone(planning.laidOut())));
+    }
+}

@@ -1,0 +1,141 @@
+package dev.meander.server.cluster;
+
+import dev.meander.placement.ClusterState;
+import dev.meander.placement.Forecast;
+import dev.meander.placement.Memory;
+import dev.meander.placement.Plan;
+import dev.meander.placement.Planner;
+import dev.meander.placement.Policy;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.OrderBatch;
+import dev.meander.wire.Server;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the planner round after round, in slices that leave the loop to queries, and sends out its orders. */
+final class Planning {
+    private static final double SLICE_MICROS = 1500;
+    private static final long BETWEEN_SLICES = 4 * Timing.MILLI;
+    private static final long BUSY_REST = 100 * Timing.MILLI;
+    private static final long SETTLED_REST = 400 * Timing.MILLI;
+    private static final long STEADY_NANOS = Timing.SECOND;
+    /** A forecast is dropped once the cluster has stopped growing for this long. */
+    private static final long FORECAST_NANOS = 60 * Timing.SECOND;
+    /** Under live traffic a cluster may never be quite settled, and the import must not wait for ever. */
+    private static final long LAYOUT_NANOS = 50 * Timing.SECOND;
+
+    private final Host host;
+    private final Policy policy;
+    private final Roster roster;
+    private final Ledger ledger;
+    private final Consumer<OrderBatch> executeHere;
+    private final long startNanos;
+    private Memory memory = Memory.NONE;
+    private boolean running;
+    private long dueNanos;
+    private long roundNanos;
+    private long plannedNanos;
+    private int settledRounds;
+    private @Nullable Forecast forecast;
+    private long forecastNanos;
+    private long grewNanos;
+    private long items;
+
+    Planning(Host host, Policy policy, Roster roster, Ledger ledger, Consumer<OrderBatch> executeHere) {
+        this.host = host;
+        this.policy = policy;
+        this.roster = roster;
+        this.ledger = ledger;
+        this.executeHere = executeHere;
+        startNanos = host.loop().nanos();
+    }
+
+    boolean settled() {
+        return settledRounds > Planner.roundsToSettle(roster.up())
+                && plannedNanos > Math.max(forecastNanos, roster.changedNanos());
+    }
+
+    void expect(Forecast forecast) {
+        this.forecast = forecast;
+        forecastNanos = host.loop().nanos();
+        grewNanos = forecastNanos;
+        dueNanos = 0;
+    }
+
+    boolean laidOut() {
+        return forecast == null || settled() || host.loop().nanos() - forecastNanos > LAYOUT_NANOS;
+    }
+
+    void tick() {
+        long now = host.loop().nanos();
+        if (running || now < dueNanos) {
+            return;
+        }
+        running = true;
+        roundNanos = now;
+        Ledger.View view = ledger.view();
+        ageForecast(view, now);
+        ClusterState state = new ClusterState(
+                roster.states(),
+                view.ranges(),
+                view.sized() && (view.tiled() || now - startNanos > Timing.SILENCE),
+                now - roster.changedNanos() > STEADY_NANOS,
+                forecast);
+        advance(new Planner(state, policy, memory));
+    }
+
+    private void ageForecast(Ledger.View view, long now) {
+        if (forecast == null) {
+            return;
+        }
+        long held = view.ranges().stream()
+                .mapToLong(range -> range.load().getItems())
+                .sum();
+        if (held > items + items / 100) {
+            items = held;
+            grewNanos = now;
+        } else if (now - grewNanos > FORECAST_NANOS) {
+            forecast = null;
+            items = 0;
+        }
+    }
+
+    private void advance(Planner planner) {
+        if (!host.leadsControl()) {
+            running = false;
+        } else if (planner.advance(SLICE_MICROS)) {
+            finish(planner.result());
+        } else {
+            host.loop().schedule(BETWEEN_SLICES, () -> advance(planner));
+        }
+    }
+
+    private void finish(Plan plan) {
+        long now = host.loop().nanos();
+        running = false;
+        memory = plan.memory();
+        settledRounds = plan.settled() ? settledRounds + 1 : 0;
+        plannedNanos = roundNanos;
+        dueNanos = now + Math.max(settled() ? SETTLED_REST : BUSY_REST, (now - roundNanos) / 2);
+        Map<Long, OrderBatch.Builder> batches = new LinkedHashMap<>();
+        for (Plan.Addressed addressed : plan.orders()) {
+            ledger.ordered(addressed.order());
+            batches.computeIfAbsent(addressed.leader(), leader -> OrderBatch.newBuilder())
+                    .addOrders(addressed.order());
+        }
+        batches.forEach(this::send);
+    }
+
+    private void send(long node, OrderBatch.Builder batch) {
+        Server server = roster.get(node);
+        if (node == host.self().getId()) {
+            executeHere.accept(batch.build());
+        } else if (server != null) {
+            ControlRequest.Builder request = ControlRequest.newBuilder().setOrders(batch);
+            host.calls().send(server.getAddress(), Message.newBuilder().setControl(request));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.meander.server.cluster;
+
+import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.Policy;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ClusterStatus.Problem;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What is wrong with a cluster, worst first, and what to do about it. */
+final class Problems {
+    private static final int NAMED = 8;
+
+    private final Policy policy;
+    private final Map<Long, ServerState> servers = new HashMap<>();
+    private final List<Long> withoutMajority = new ArrayList<>();
+    private final Set<String> needed = new TreeSet<>();
+    private final List<Long> leaderless = new ArrayList<>();
+    private final List<Long> tooFew = new ArrayList<>();
+    private final List<Long> noSpare = new ArrayList<>();
+    private final List<Long> sharingZone = new ArrayList<>();
+    private final List<Problem> problems = new ArrayList<>();
+    private final boolean serving;
+
+    Problems(Policy policy, List<ClusterStatus.Node> nodes, List<ServerState> states, Ledger.View view) {
+        this.policy = policy;
+        states.forEach(state -> servers.put(state.server().getId(), state));
+        view.ranges().forEach(this::inspect);
+        serving = view.tiled() && withoutMajority.isEmpty() && leaderless.isEmpty() && tooFew.isEmpty();
+        addRangeProblems(view.tiled());
+        addServerProblems(nodes);
+    }
+
+    boolean serving() {
+        return serving;
+    }
+
+    List<Problem> list() {
+        return problems;
+    }
+
+    static Problem controlDown(String asked, List<String> holders) {
+        return problem(
+                "The control range does not answer, so this is only what " + asked
+                        + " has heard. Queries and writes go on; repairs and rebalancing wait.",
+                holders.isEmpty()
+                        ? "Start the servers that are stopped, and check the network between them."
+                        : "Make sure that most of " + String.join(", ", holders) + " run and reach each other.");
+    }
+
+    private void inspect(RangeState state) {
+        RangeDescriptor range = state.range();
+        int voters = range.getMembers().getVotersCount();
+        List<Server> absent = new ArrayList<>();
+        Set<String> zones = new HashSet<>();
+        boolean shares = false;
+        for (long voter : range.getMembers().getVotersList()) {
+            ServerState server = servers.get(Ids.nodeOf(voter));
+            if (server != null) {
+                String zone = server.server().getZone();
+                shares |= !zone.isEmpty() && !zones.add(zone);
+                if (!server.up()) {
+                    absent.add(server.server());
+                }
+            }
+        }
+        if (2 * absent.size() >= voters) {
+            withoutMajority.add(range.getId());
+            absent.forEach(server ->
+                    needed.add(server.getName() + (server.getState() == Server.State.GONE ? " (its old disk)" : "")));
+        } else if (voters < policy.minReplicas()) {
+            tooFew.add(range.getId());
+        } else if (state.leader() == 0 || (RangeKind.of(range) == RangeKind.GROUND && range.getReadersCount() == 0)) {
+            leaderless.add(range.getId());
+        } else if (!absent.isEmpty()) {
+            noSpare.add(range.getId());
+        } else if (shares) {
+            sharingZone.add(range.getId());
+        }
+    }
+
+    private void addRangeProblems(boolean tiled) {
+        add(
+                withoutMajority,
+                "Ranges without a majority, whose queries and writes fail",
+                "Bring back " + some(List.copyOf(needed)) + ".");
+        add(
+                tooFew,
+                "Ranges that do not serve until they have " + policy.minReplicas() + " replicas",
+                "Run at least that many servers. For development, set replicas.min to 1.");
+        add(leaderless, "Ranges that are choosing a leader", "If it lasts, check the network between their servers.");
+        if (!tiled) {
+            problems.add(problem(
+                    "Some keys belong to ranges that have not reported.",
+                    "If it lasts, start the servers that are down."));
+        }
+        add(
+                noSpare,
+                "Ranges that one more failure would stop",
+                "Bring the missing servers back, or have a spare one running for repair to use.");
+        long zones = servers.values().stream()
+                .filter(server -> server.server().getState() == Server.State.ACTIVE)
+                .map(server -> server.server().getZone())
+                .distinct()
+                .count();
+        if (zones > 1) {
+            add(
+                    sharingZone,
+                    "Ranges that the loss of one zone would stop",
+                    "Keep servers up in three zones; replicas then spread by themselves.");
+        }
+    }
+
+    private void addServerProblems(List<ClusterStatus.Node> nodes) {
+        add(
+                inState(nodes, "down"),
+                "Servers that are down",
+                "Start them again, or drain them by name to retire them. Their replicas are replaced after "
+                        + policy.repairMillis() / 1000 + " s, or " + policy.zoneRepairMillis() / 1000
+                        + " s if their whole zone is out.");
+        add(inState(nodes, "full"), "Servers whose disks are full", "Free some space, or add servers.");
+        add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
+    }
+
+    private static List<String> inState(List<ClusterStatus.Node> nodes, String state) {
+        return nodes.stream()
+                .filter(node -> node.getState().equals(state))
+                .map(ClusterStatus.Node::getName)
+                .toList();
+    }
+
+    private void add(List<?> affected, String what, String remedy) {
+        if (!affected.isEmpty()) {
+            problems.add(problem(what + ": " + some(affected) + ".", remedy));
+        }
+    }
+
+    private static String some(List<?> all) {
+        String named =
+                String.join(", ", all.stream().limit(NAMED).map(String::valueOf).toList());
+        return all.size() > NAMED ? named + " and " + (all.size() - NAMED) + " more" : named;
+    }
+
+    private static Problem problem(String what, String remedy) {
+        return Problem.newBuilder().setWhat(what).setRemedy(remedy).build();
+    }
+}

@@ -1,0 +1,157 @@
+package dev.meander.server.cluster;
+
+import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.Policy;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeLoad;
+import dev.meander.wire.Server;
+import dev.meander.wire.StatusRequest;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Describes the cluster for people. */
+final class StatusReport {
+    private final Policy policy;
+    private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    private final Map<Long, ClusterStatus.Node.Builder> nodes = new LinkedHashMap<>();
+
+    private StatusReport(Policy policy, List<ServerState> servers, List<RangeState> ranges) {
+        this.policy = policy;
+        servers.stream()
+                .map(ServerState::server)
+                .sorted(Comparator.comparingInt(
+                                (Server server) -> server.getName().length())
+                        .thenComparing(Server::getName))
+                .filter(server -> server.getState() != Server.State.GONE)
+                .forEach(server -> nodes.put(
+                        server.getId(),
+                        ClusterStatus.Node.newBuilder()
+                                .setId(server.getId())
+                                .setName(server.getName())
+                                .setZone(server.getZone())
+                                .setAddress(server.getAddress())
+                                .setState("unknown")));
+        ranges.forEach(this::add);
+        status.setRangeCount(ranges.size());
+    }
+
+    static ClusterStatus current(Policy policy, List<ServerState> servers, Ledger.View view, boolean planned) {
+        StatusReport report = new StatusReport(policy, servers, view.ranges());
+        for (ServerState server : servers) {
+            ClusterStatus.Node.Builder node = report.nodes.get(server.server().getId());
+            if (node != null) {
+                node.setState(stateOf(server, node.getReplicas()));
+            }
+        }
+        ClusterStatus.Builder status = report.finish();
+        Problems problems = new Problems(policy, status.getNodesList(), servers, view);
+        return status.setCurrent(true)
+                .setServing(problems.serving())
+                .setSettled(problems.serving() && planned)
+                .addAllProblems(problems.list())
+                .build();
+    }
+
+    /** For when the control range does not answer. */
+    static ClusterStatus fromMapAlone(Host host, StatusRequest request) {
+        Set<Long> seen = new HashSet<>();
+        List<RangeState> ranges = host.map().routes(Span.ALL).stream()
+                .filter(route -> seen.add(route.range().getId()))
+                .map(route -> new RangeState(
+                        route.range(), route.hint().getLeader(), RangeLoad.getDefaultInstance(), null, 0, 0))
+                .toList();
+        List<ServerState> servers = host.map().servers().stream()
+                .map(server -> new ServerState(server, false, true, 0))
+                .toList();
+        StatusReport report = new StatusReport(Controller.policy(host.config().settings()), servers, ranges);
+        report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
+        List<String> holders = report.status.getRangesList().stream()
+                .filter(range -> range.getKind().equals("control"))
+                .flatMap(range -> range.getReplicasList().stream())
+                .toList();
+        return trim(
+                report.finish()
+                        .addProblems(Problems.controlDown(host.self().getName(), holders))
+                        .build(),
+                request);
+    }
+
+    static ClusterStatus trim(ClusterStatus status, StatusRequest request) {
+        return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;
+    }
+
+    private static String stateOf(ServerState server, int replicas) {
+        boolean draining = server.server().getState() == Server.State.DRAINING;
+        if (draining && replicas == 0) {
+            return "drained";
+        }
+        if (!server.up()) {
+            return server.silentMillis() < Timing.SILENCE / Timing.MILLI ? "starting" : "down";
+        }
+        return draining ? "draining" : server.hasRoom() ? "up" : "full";
+    }
+
+    private ClusterStatus.Builder finish() {
+        nodes.values().forEach(status::addNodes);
+        return status;
+    }
+
+    private void add(RangeState state) {
+        RangeDescriptor range = state.range();
+        RangeLoad load = state.load();
+        RangeKind kind = RangeKind.of(range);
+        ClusterStatus.Range.Builder line = ClusterStatus.Range.newBuilder()
+                .setId(range.getId())
+                .setKind(kind.name().toLowerCase(Locale.ROOT))
+                .setSpan(range.getSpan())
+                .setItems(load.getItems())
+                .setBytes(load.getBytes())
+                .setLeader(name(state.leader()))
+                .setLeaving(name(Ids.nodeOf(range.getLeaving())))
+                .setWrites(load.getWrites())
+                .setReadMicros(load.getReadMicros())
+                .setHeat((float) policy.heat(load));
+        for (long replica : Wire.replicas(range.getMembers())) {
+            ClusterStatus.Node.Builder node = nodes.get(Ids.nodeOf(replica));
+            if (node == null) {
+                continue;
+            }
+            node.setReplicas(node.getReplicas() + 1);
+            if (range.getMembers().getVotersList().contains(replica)) {
+                line.addReplicas(node.getName());
+                count(node, state, kind);
+            } else if (range.getMembers().getLearnersList().contains(replica)) {
+                line.addLearners(node.getName());
+            }
+        }
+        status.addRanges(line)
+                .setSplits(status.getSplits() + range.getSplits())
+                .setMerges(status.getMerges() + range.getMerges())
+                .setMoves(status.getMoves() + range.getMoves());
+    }
+
+    private static void count(ClusterStatus.Node.Builder node, RangeState state, RangeKind kind) {
+        RangeLoad load = state.load();
+        boolean leads = node.getId() == state.leader();
+        node.setItems(node.getItems() + (kind == RangeKind.GROUND ? load.getItems() : 0))
+                .setBytes(node.getBytes() + load.getBytes())
+                .setLeaders(node.getLeaders() + (leads ? 1 : 0))
+                .setWork((float) (node.getWork() + Policy.replicaWork(load) + (leads ? Policy.leaderWork(load) : 0)));
+    }
+
+    private String name(long node) {
+        ClusterStatus.Node.Builder known = nodes.get(node);
+        return known == null ? "" : known.getName();
+    }
+}
