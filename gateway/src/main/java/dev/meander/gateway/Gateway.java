@@ -1,0 +1,165 @@
+package dev.meander.gateway;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.gateway.common.Connection;
+import dev.meander.gateway.common.Limits;
+import dev.meander.gateway.common.Metrics;
+import dev.meander.gateway.common.Worker;
+import dev.meander.gateway.http.HttpConnection;
+import dev.meander.gateway.resp.RespConnection;
+import dev.meander.net.NettyRuntime;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves HTTP and the Redis protocol in front of a cluster. It holds no state, so any number may run. */
+public final class Gateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+    private record Lane(NettyRuntime runtime, Worker worker) {}
+
+    private final GatewayConfig config;
+    private final Limits limits;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Channel> listeners = new ArrayList<>();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private Gateway(GatewayConfig config) {
+        this.config = config;
+        this.limits = new Limits(config.bufferBytes());
+    }
+
+    /** Returns once the gateway listens, whether or not the cluster is up. Throws if it cannot listen. */
+    public static Gateway start(GatewayConfig config) {
+        Gateway gateway = new Gateway(config);
+        try {
+            gateway.startLanes();
+            gateway.listen(config.http(), HttpConnection::serve);
+            if (config.resp() != null) {
+                gateway.listen(config.resp(), RespConnection::serve);
+            }
+            return gateway;
+        } catch (RuntimeException e) {
+            gateway.close();
+            throw e;
+        }
+    }
+
+    public InetSocketAddress httpAddress() {
+        return (InetSocketAddress) listeners.get(0).localAddress();
+    }
+
+    /** Null if the Redis protocol is off. */
+    public @Nullable InetSocketAddress respAddress() {
+        return config.resp() == null
+                ? null
+                : (InetSocketAddress) listeners.get(1).localAddress();
+    }
+
+    /** Stops listening, gives requests in progress up to five seconds, and ends the threads. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+        CompletableFuture.allOf(lanes.stream().map(lane -> finish(lane.worker)).toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, 5, TimeUnit.SECONDS)
+                .join();
+        for (Lane lane : lanes) {
+            CompletableFuture.runAsync(lane.worker.client()::close, lane.runtime)
+                    .join();
+            lane.runtime.close();
+        }
+    }
+
+    private static CompletableFuture<Void> finish(Worker worker) {
+        return CompletableFuture.supplyAsync(() -> List.copyOf(worker.connections()), worker.loop())
+                .thenComposeAsync(
+                        open -> CompletableFuture.allOf(
+                                open.stream().map(Gateway::finish).toArray(CompletableFuture[]::new)),
+                        worker.loop());
+    }
+
+    private static CompletableFuture<Void> finish(Connection connection) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        connection.channel.closeFuture().addListener(closing -> done.complete(null));
+        connection.finish();
+        return done;
+    }
+
+    private void startLanes() {
+        Metrics metrics = new Metrics(limits);
+        for (int i = 0; i < config.threads(); i++) {
+            NettyRuntime runtime = NettyRuntime.start(
+                    "gateway-" + i, config.security(), thrown -> LOG.error("A gateway task failed", thrown));
+            AsyncClient client = CompletableFuture.supplyAsync(
+                            () -> AsyncClient.on(runtime, runtime, config.client()), runtime)
+                    .join();
+            lanes.add(new Lane(runtime, new Worker(runtime, client, config.security(), limits, metrics)));
+        }
+    }
+
+    private void listen(String address, BiConsumer<Worker, Channel> protocol) {
+        ChannelFuture bound = lanes.getFirst()
+                .runtime
+                .serverBootstrap()
+                .handler(new Dealer(protocol))
+                // Required, but never reached: the dealer keeps each connection from the bootstrap's single loop.
+                .childHandler(new ChannelInboundHandlerAdapter())
+                .bind(config.security().listenAddress(address))
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new UncheckedIOException(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage(), new IOException(bound.cause()));
+        }
+        listeners.add(bound.channel());
+    }
+
+    /** Hands new connections to the lanes in turn. */
+    private final class Dealer extends ChannelInboundHandlerAdapter {
+        private final BiConsumer<Worker, Channel> protocol;
+        private int turn;
+
+        Dealer(BiConsumer<Worker, Channel> protocol) {
+            this.protocol = protocol;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            Lane lane = lanes.get(turn);
+            turn = (turn + 1) % lanes.size();
+            Channel channel = (Channel) accepted;
+            channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+            channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            channel.pipeline().addLast(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel registered) {
+                    SslContext tls = config.security().serverTls();
+                    if (tls != null) {
+                        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    protocol.accept(lane.worker, channel);
+                }
+            });
+            lane.runtime.eventLoop().register(channel);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.meander.gateway;
+
+import dev.meander.client.ClientOptions;
+import dev.meander.net.Security;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a gateway. Addresses are {@code host:port}; port 0 takes a free one.
+ *
+ * @param client whom to join, and how each thread's client behaves
+ * @param resp where to speak the Redis protocol, or null for nowhere
+ * @param security used both towards callers and towards the servers
+ * @param bufferBytes memory for requests being read and answers being sent, past which large ones are refused
+ */
+public record GatewayConfig(
+        ClientOptions client, String http, @Nullable String resp, int threads, Security security, long bufferBytes) {
+    public GatewayConfig {
+        if (threads < 1 || bufferBytes < 1) {
+            throw new IllegalArgumentException("a gateway needs at least one thread, and some memory for buffers");
+        }
+    }
+
+    /** With the client's defaults, and a third of the heap for buffers. */
+    public GatewayConfig(List<String> join, String http, @Nullable String resp, int threads, Security security) {
+        this(
+                ClientOptions.of(join),
+                http,
+                resp,
+                threads,
+                security,
+                Runtime.getRuntime().maxMemory() / 3);
+    }
+}

@@ -1,0 +1,76 @@
+package dev.meander.gateway.common;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Arrays;
+import tools.jackson.core.io.NumberOutput;
+
+/** A growing array to encode text into. Filling it and copying it once beats writing a network buffer byte by byte. */
+public final class Bytes {
+    private static final int MAX_LONG_BYTES = 20;
+    private static final int KEPT_BYTES = 1 << 20;
+
+    private byte[] array = new byte[1024];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    /** Sets the size, to drop the end or to take in what was written into {@link #room}. */
+    public void setSize(int size) {
+        this.size = size;
+    }
+
+    /** The array, with space for this many bytes past its size. */
+    public byte[] room(int bytes) {
+        if (array.length - size < bytes) {
+            array = Arrays.copyOf(array, Math.max(size + bytes, 2 * array.length));
+        }
+        return array;
+    }
+
+    public Bytes add(char ascii) {
+        room(1)[size++] = (byte) ascii;
+        return this;
+    }
+
+    public Bytes add(String text) {
+        return add(text.getBytes(UTF_8));
+    }
+
+    public Bytes add(byte[] bytes) {
+        System.arraycopy(bytes, 0, room(bytes.length), size, bytes.length);
+        size += bytes.length;
+        return this;
+    }
+
+    public Bytes addLong(long number) {
+        size = NumberOutput.outputLong(number, room(MAX_LONG_BYTES), size);
+        return this;
+    }
+
+    /** The shortest text that reads back as the same double. */
+    public Bytes addDouble(double number) {
+        size = NumberOutput.outputDouble(number, room(NumberOutput.MAX_DOUBLE_BYTES), size);
+        return this;
+    }
+
+    /** Moves the content into a pooled buffer. */
+    public ByteBuf take(ByteBufAllocator allocator) {
+        ByteBuf buffer = allocator.ioBuffer(size).writeBytes(array, 0, size);
+        size = 0;
+        if (array.length > KEPT_BYTES) {
+            array = new byte[KEPT_BYTES];
+        }
+        return buffer;
+    }
+
+    public byte[] take() {
+        byte[] content = Arrays.copyOf(array, size);
+        size = 0;
+        return content;
+    }
+}

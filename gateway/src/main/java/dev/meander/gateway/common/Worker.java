@@ -1,0 +1,37 @@
+package dev.meander.gateway.common;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.net.Security;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.StatusRequest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
+ * the loop, so a request never changes thread.
+ *
+ * @param scratch empty between uses, and never held across a wait
+ */
+public record Worker(
+        Executor loop,
+        AsyncClient client,
+        Security security,
+        Limits limits,
+        Metrics metrics,
+        Bytes scratch,
+        Set<Connection> connections) {
+    public Worker(Executor loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
+        this(loop, client, security, limits, metrics, new Bytes(), new HashSet<>());
+    }
+
+    public CompletableFuture<ClusterStatus> status(boolean withRanges) {
+        StatusRequest.Builder request = StatusRequest.newBuilder().setWithoutRanges(!withRanges);
+        return client.control(ControlRequest.newBuilder().setStatus(request).build())
+                .thenApply(ControlReply::getStatus);
+    }
+}

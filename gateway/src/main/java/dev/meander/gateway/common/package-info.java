@@ -1,0 +1,2 @@
+/** What the HTTP and Redis sides share. */
+package dev.meander.gateway.common;

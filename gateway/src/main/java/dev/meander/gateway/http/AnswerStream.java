@@ -1,0 +1,115 @@
+package dev.meander.gateway.http;
+
+import dev.meander.client.Answer;
+import dev.meander.client.Cursor;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Pages;
+import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.json.ItemsJson;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a search's answer as fast as the caller reads it. The first part is held back, so that a small answer goes out
+ * whole and an early failure gets its proper status.
+ */
+final class AnswerStream {
+    /** What is encoded in one turn of the loop; about 100 microseconds of work. */
+    private static final int PART_BYTES = 128 << 10;
+    /** The pages that the client reads ahead, and the parts that wait for the socket. */
+    private static final int STREAM_BYTES = 2 << 20;
+
+    private final Exchange exchange;
+    private final Pages<Answer> pages;
+    private final Bytes scratch;
+    private final ItemsJson json;
+    private final String type;
+    private final boolean explain;
+    private @Nullable Answer page;
+    private @Nullable Cursor cursor;
+    private @Nullable CompletableFuture<Optional<Answer>> next;
+    private byte[] unsent;
+    private boolean streaming;
+
+    AnswerStream(Exchange exchange, Pages<Answer> pages, ItemsJson.Style style, boolean explain) {
+        this.exchange = exchange;
+        this.pages = pages;
+        this.scratch = exchange.worker().scratch();
+        this.json = new ItemsJson(style, scratch);
+        this.type = SearchCalls.contentType(style);
+        this.explain = explain;
+        json.begin();
+        unsent = scratch.take();
+    }
+
+    void run() {
+        try {
+            if (!exchange.connection.channel.isActive()) {
+                throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
+            }
+            step();
+        } catch (RuntimeException e) {
+            scratch.setSize(0);
+            pages.close();
+            exchange.fail(e);
+        }
+    }
+
+    /** Leaves the scratch empty before anything that may run another request's code. */
+    private void step() {
+        scratch.add(unsent);
+        while (scratch.size() < PART_BYTES) {
+            if (cursor != null && cursor.next()) {
+                json.add(cursor);
+                continue;
+            }
+            cursor = null;
+            if (next == null) {
+                next = pages.next();
+            }
+            if (!next.isDone()) {
+                unsent = scratch.take();
+                next.whenComplete((ignored, thrown) -> run());
+                return;
+            }
+            Optional<Answer> arrived = next.join();
+            next = null;
+            if (arrived.isEmpty()) {
+                end();
+                return;
+            }
+            page = arrived.get();
+            cursor = page.cursor();
+        }
+        sendPart();
+    }
+
+    private void sendPart() {
+        if (!streaming) {
+            exchange.reserve(STREAM_BYTES);
+            streaming = true;
+        }
+        unsent = new byte[0];
+        Channel channel = exchange.connection.channel;
+        exchange.stream(type, scratch.take(channel.alloc()), false);
+        if (channel.isWritable() || !channel.isActive()) {
+            exchange.worker().loop().execute(this::run);
+        } else {
+            exchange.onWake(this::run);
+        }
+    }
+
+    private void end() {
+        json.end(explain && page != null ? page.explain() : null);
+        ByteBuf rest = scratch.take(exchange.connection.channel.alloc());
+        if (streaming) {
+            exchange.stream(type, rest, true);
+        } else {
+            exchange.reply(type, rest);
+        }
+    }
+}

@@ -1,0 +1,292 @@
+package dev.meander.gateway.http;
+
+import static dev.meander.gateway.common.Errors.invalid;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.Worker;
+import dev.meander.gateway.json.Json;
+import dev.meander.protocol.Link.Access;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response. */
+final class Exchange {
+    static final String JSON = "application/json";
+
+    /** Room for the largest value with every byte escaped. */
+    private static final int MAX_BODY_BYTES = 16 << 20;
+
+    final HttpConnection connection;
+
+    private final HttpRequest request;
+    private final long startNanos = System.nanoTime();
+    private @Nullable Target target;
+    private @Nullable Route route;
+    private @Nullable Bytes body;
+    private @Nullable Runnable onWake;
+    private long heldBytes;
+    private boolean keepAlive;
+    private boolean requestRead;
+    private boolean streaming;
+    private boolean answered;
+
+    Exchange(HttpConnection connection, HttpRequest request) {
+        this.connection = connection;
+        this.request = request;
+        this.keepAlive = HttpUtil.isKeepAlive(request);
+    }
+
+    /** Takes the request's head, then each part of its body. */
+    void read(HttpObject part) {
+        boolean broken = part.decoderResult().isFailure();
+        keepAlive &= !broken;
+        requestRead |= broken || part instanceof LastHttpContent;
+        if (answered) {
+            // The rest of a refused request is read, since closing on it would reset the refusal away.
+            closeIfDue();
+            return;
+        }
+        try {
+            if (broken) {
+                Throwable cause = part.decoderResult().cause();
+                throw new MeanderException(
+                        cause instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID,
+                        "malformed HTTP request: " + Ascii.truncate(String.valueOf(cause.getMessage()), 200, "..."));
+            }
+            if (part instanceof HttpRequest) {
+                begin();
+            }
+            if (part instanceof HttpContent content && content.content().isReadable()) {
+                append(content.content());
+            }
+            if (requestRead) {
+                requireNonNull(route).handler().accept(this);
+            }
+        } catch (RuntimeException e) {
+            if (part instanceof HttpRequest && HttpUtil.is100ContinueExpected(request)) {
+                // The caller may or may not send its body now, so what follows cannot be read.
+                keepAlive = false;
+                requestRead = true;
+            }
+            fail(e);
+        }
+    }
+
+    boolean running() {
+        return requestRead && !answered;
+    }
+
+    Worker worker() {
+        return connection.worker;
+    }
+
+    Target target() {
+        return requireNonNull(target);
+    }
+
+    HttpHeaders headers() {
+        return request.headers();
+    }
+
+    boolean wantsBody() {
+        return !request.method().equals(HttpMethod.HEAD);
+    }
+
+    byte[] takeBody() {
+        byte[] bytes = body == null ? new byte[0] : body.take();
+        body = null;
+        return bytes;
+    }
+
+    /** Counts memory against the gateway's limit until the response is complete. Throws if there is none. */
+    void reserve(long bytes) {
+        connection.reserve(bytes);
+        heldBytes += bytes;
+    }
+
+    /** Replies with the future's JSON, or with its failure. */
+    void reply(CompletableFuture<byte[]> json) {
+        reply(JSON, json);
+    }
+
+    void reply(String type, CompletableFuture<byte[]> content) {
+        content.thenAccept(bytes -> reply(type, Unpooled.wrappedBuffer(bytes))).exceptionally(thrown -> {
+            fail(thrown);
+            return null;
+        });
+    }
+
+    void reply(String type, ByteBuf content) {
+        send(response(HttpResponseStatus.OK, type, content), null);
+    }
+
+    FullHttpResponse response(HttpResponseStatus status, String type, ByteBuf content) {
+        int length = content.readableBytes();
+        if (!wantsBody()) {
+            content.release();
+        }
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, status, wantsBody() ? content : Unpooled.EMPTY_BUFFER);
+        describe(response, type).setInt(HttpHeaderNames.CONTENT_LENGTH, length);
+        return response;
+    }
+
+    void send(FullHttpResponse response, @Nullable ErrorCode error) {
+        connection.send(response, response.content().readableBytes());
+        complete(error);
+    }
+
+    /** Sends one part of a response whose length is not known. From the first on, a failure cuts the connection. */
+    void stream(String type, ByteBuf part, boolean last) {
+        if (!streaming) {
+            streaming = true;
+            boolean chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+            keepAlive &= chunked;
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            describe(head, type);
+            HttpUtil.setTransferEncodingChunked(head, chunked);
+            connection.send(head, 0);
+        }
+        connection.send(new DefaultHttpContent(part), part.readableBytes());
+        if (last) {
+            connection.send(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+            complete(null);
+        }
+    }
+
+    void fail(Throwable thrown) {
+        MeanderException error = Errors.of(thrown);
+        if (answered) {
+            return;
+        }
+        if (streaming) {
+            // No last chunk, and a reset where HTTP/1.0 would take a plain close for the end.
+            if (connection.channel.isActive()) {
+                connection.channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            }
+            connection.close();
+            complete(error.code());
+            return;
+        }
+        FullHttpResponse response = response(statusOf(error.code()), JSON, Unpooled.wrappedBuffer(Json.error(error)));
+        switch (error.code()) {
+            case UNAUTHORIZED -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            case OVERLOADED, UNAVAILABLE -> response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+            default -> {}
+        }
+        send(response, error.code());
+    }
+
+    /** Runs the task once, when the connection is next writable or has closed. */
+    void onWake(Runnable task) {
+        onWake = task;
+    }
+
+    void wake() {
+        Runnable task = onWake;
+        onWake = null;
+        if (task != null) {
+            task.run();
+        }
+    }
+
+    private void begin() {
+        connection.admit();
+        target = new Target(request.uri());
+        route = Route.find(request.method(), target.segments());
+        boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
+                && local.getAddress().isLoopbackAddress();
+        Guard.check(request.headers(), route.access(), worker().security(), overLoopback);
+        checkBodySize(HttpUtil.getContentLength(request, 0L));
+        if (HttpUtil.is100ContinueExpected(request)) {
+            connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0);
+        }
+    }
+
+    private void append(ByteBuf content) {
+        if (requireNonNull(route).access() != Access.WRITE) {
+            throw invalid("this call takes no body");
+        }
+        if (body == null) {
+            body = new Bytes();
+        }
+        int length = content.readableBytes();
+        checkBodySize((long) body.size() + length);
+        // A body is held about twice over: as it came, then as writes.
+        reserve(2L * length);
+        content.readBytes(body.room(length), body.size(), length);
+        body.setSize(body.size() + length);
+    }
+
+    private static void checkBodySize(long bytes) {
+        if (bytes > MAX_BODY_BYTES) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE,
+                    "a request's body is limited to " + (MAX_BODY_BYTES >> 20) + " MiB, and a value to 1 MiB");
+        }
+    }
+
+    private HttpHeaders describe(HttpResponse response, String type) {
+        HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
+        if (!keepAlive) {
+            response.headers().set(HttpHeaderNames.CONNECTION, "close");
+        }
+        return response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, type)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set("x-content-type-options", "nosniff");
+    }
+
+    private void complete(@Nullable ErrorCode error) {
+        answered = true;
+        body = null;
+        connection.release(heldBytes);
+        worker().metrics().record("http", route == null ? "unknown" : route.name(), error, startNanos);
+        closeIfDue();
+        connection.advance();
+    }
+
+    private void closeIfDue() {
+        if (requestRead && !keepAlive) {
+            connection.closeWhenSent();
+        }
+    }
+
+    private static HttpResponseStatus statusOf(ErrorCode code) {
+        return switch (code) {
+            case INVALID -> HttpResponseStatus.BAD_REQUEST;
+            case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case CONFLICT -> HttpResponseStatus.CONFLICT;
+            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+        };
+    }
+}

@@ -1,0 +1,93 @@
+package dev.meander.gateway.http;
+
+import static dev.meander.gateway.common.Errors.invalid;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.json.ItemsJson;
+import dev.meander.gateway.json.Json;
+import dev.meander.gateway.json.WriteFields;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Reading and writing items by name. */
+final class ItemCalls {
+    private ItemCalls() {}
+
+    static void get(Exchange exchange) {
+        Target target = exchange.target();
+        ItemsJson.Style style =
+                new ItemsJson.Style(SearchCalls.wantsGeoJson(target), target.flag("values", true), true);
+        target.refuseOthers();
+        exchange.reply(
+                SearchCalls.contentType(style),
+                exchange.worker()
+                        .client()
+                        .get(layer(target), id(target))
+                        .thenApply(item -> ItemsJson.item(item.orElseThrow(() -> absent(target)), style)));
+    }
+
+    static void put(Exchange exchange) {
+        exchange.reply(
+                write(exchange, "put", WriteFields.of(exchange.takeBody())).thenApply(Json::saved));
+    }
+
+    static void delete(Exchange exchange) {
+        byte[] body = exchange.takeBody();
+        WriteFields fields = body.length == 0 ? new WriteFields() : WriteFields.of(body);
+        exchange.reply(write(exchange, "delete", fields).thenApply(Json::deleted));
+    }
+
+    static void batch(Exchange exchange) {
+        exchange.target().refuseOthers();
+        List<WriteFields.Entry> entries = WriteFields.batch(exchange.takeBody());
+        List<Write> writes = entries.stream()
+                .map(WriteFields.Entry::write)
+                .filter(Objects::nonNull)
+                .toList();
+        exchange.reply(exchange.worker().client().batch(writes).thenApply(outcomes -> {
+            Iterator<Outcome> sent = outcomes.iterator();
+            return Json.batch(
+                    entries,
+                    entries.stream()
+                            .map(entry -> entry.write() == null ? new Outcome(0, false, entry.error()) : sent.next())
+                            .toList());
+        }));
+    }
+
+    private static CompletableFuture<Outcome> write(Exchange exchange, String op, WriteFields fields) {
+        if (exchange.headers().contains(HttpHeaderNames.IF_MATCH)
+                || exchange.headers().contains(HttpHeaderNames.IF_NONE_MATCH)) {
+            throw invalid("in place of If-Match and If-None-Match, use the parameter if_version or if_absent");
+        }
+        Target target = exchange.target();
+        String version = target.optional("if_version");
+        if (version != null) {
+            fields.requireVersion(version);
+        }
+        fields.require(target.flag("if_absent", false), Write::ifAbsent);
+        fields.require(target.flag("if_present", false), Write::ifPresent);
+        target.refuseOthers();
+        return exchange.worker().client().write(fields.toWrite(op, layer(target), id(target)));
+    }
+
+    private static MeanderException absent(Target target) {
+        return new MeanderException(
+                ErrorCode.NOT_FOUND,
+                "layer " + Errors.quote(layer(target)) + " has no item " + Errors.quote(id(target)));
+    }
+
+    private static String layer(Target target) {
+        return target.segments().get(2);
+    }
+
+    private static String id(Target target) {
+        return target.segments().get(4);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.meander.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Metrics;
+import dev.meander.gateway.common.Worker;
+import dev.meander.gateway.json.Json;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Status, metrics and probes. */
+final class OperatorCalls {
+    private static final byte[] OK = "{\"ok\":true}".getBytes(UTF_8);
+
+    private OperatorCalls() {}
+
+    static void status(Exchange exchange) {
+        boolean withRanges = exchange.target().flag("ranges", true);
+        exchange.target().refuseOthers();
+        exchange.reply(exchange.worker().status(withRanges).thenApply(Json::status));
+    }
+
+    static void metrics(Exchange exchange) {
+        Worker worker = exchange.worker();
+        exchange.reply(
+                Metrics.CONTENT_TYPE,
+                soon(worker, worker.status(true))
+                        .handle((status, thrown) -> worker.metrics().scrape(status)));
+    }
+
+    static void health(Exchange exchange) {
+        exchange.reply(completedFuture(OK));
+    }
+
+    /** Not tied to every range serving: one lost range must not take all gateways out of a load balancer. */
+    static void ready(Exchange exchange) {
+        Worker worker = exchange.worker();
+        exchange.reply(soon(worker, worker.client().ready().thenCompose(mapped -> worker.status(false)))
+                .handle((status, thrown) -> {
+                    if (thrown != null) {
+                        throw new MeanderException(ErrorCode.UNAVAILABLE, "the gateway cannot reach the cluster");
+                    }
+                    return OK;
+                }));
+    }
+
+    /** Gives up before a scraper or a prober would, so that it hears why. */
+    private static <T> CompletableFuture<T> soon(Worker worker, CompletableFuture<T> call) {
+        return call.copy().orTimeout(3, TimeUnit.SECONDS).whenCompleteAsync((result, thrown) -> {}, worker.loop());
+    }
+}

@@ -1,0 +1,87 @@
+package dev.meander.gateway.http;
+
+import static dev.meander.gateway.common.Errors.invalid;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Errors;
+import dev.meander.protocol.Link.Access;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of the API.
+ *
+ * @param name what metrics call it
+ * @param path its segments, where {@code {name}} matches any
+ * @param access null if anyone may call it
+ */
+record Route(
+        String name,
+        HttpMethod method,
+        List<String> path,
+        @Nullable Access access,
+        Consumer<Exchange> handler) {
+    private static final List<Route> ALL = all();
+
+    static Route find(HttpMethod method, List<String> segments) {
+        for (Route route : ALL) {
+            if (route.matches(segments) && route.takes(method)) {
+                return route;
+            }
+        }
+        String allowed = ALL.stream()
+                .filter(route -> route.matches(segments))
+                .map(route -> route.method.name())
+                .collect(Collectors.joining(", "));
+        if (allowed.isEmpty()) {
+            throw new MeanderException(
+                    ErrorCode.NOT_FOUND,
+                    "no such path; /openapi.json lists them, and a slash inside a layer or id is written %2F");
+        }
+        throw invalid("this path takes " + allowed + ", not " + Errors.quote(method.name()));
+    }
+
+    private static List<Route> all() {
+        String item = "v1/layers/{layer}/items/{id}";
+        List<Route> routes = new ArrayList<>(List.of(
+                of("near", HttpMethod.GET, "v1/near", Access.READ, SearchCalls::near),
+                of("put", HttpMethod.PUT, item, Access.WRITE, ItemCalls::put),
+                of("get", HttpMethod.GET, item, Access.READ, ItemCalls::get),
+                of("delete", HttpMethod.DELETE, item, Access.WRITE, ItemCalls::delete),
+                of("box", HttpMethod.GET, "v1/box", Access.READ, SearchCalls::box),
+                of("count", HttpMethod.GET, "v1/count", Access.READ, SearchCalls::count),
+                of("batch", HttpMethod.POST, "v1/batch", Access.WRITE, ItemCalls::batch),
+                of("status", HttpMethod.GET, "v1/status", Access.READ, OperatorCalls::status),
+                of("metrics", HttpMethod.GET, "metrics", Access.READ, OperatorCalls::metrics),
+                of("health", HttpMethod.GET, "healthz", null, OperatorCalls::health),
+                of("ready", HttpMethod.GET, "readyz", null, OperatorCalls::ready)));
+        WebFile.ALL.forEach(file -> routes.add(of("file", HttpMethod.GET, file.path(), null, file::serve)));
+        return List.copyOf(routes);
+    }
+
+    private static Route of(
+            String name, HttpMethod method, String path, @Nullable Access access, Consumer<Exchange> handler) {
+        return new Route(name, method, List.of(path.split("/", -1)), access, handler);
+    }
+
+    private boolean takes(HttpMethod asked) {
+        return asked.equals(method) || (asked.equals(HttpMethod.HEAD) && method.equals(HttpMethod.GET));
+    }
+
+    private boolean matches(List<String> segments) {
+        if (segments.size() != path.size()) {
+            return false;
+        }
+        for (int i = 0; i < path.size(); i++) {
+            if (!path.get(i).equals(segments.get(i)) && !path.get(i).startsWith("{")) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

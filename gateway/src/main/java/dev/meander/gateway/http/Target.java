@@ -1,0 +1,120 @@
+package dev.meander.gateway.http;
+
+import static dev.meander.gateway.common.Errors.invalid;
+
+import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.Text;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A request's path and parameters. Each parameter is read once, so that any left over can be refused. */
+final class Target {
+    private final List<String> segments = new ArrayList<>();
+    private final Map<String, List<String>> parameters = new LinkedHashMap<>();
+    private final List<String> known = new ArrayList<>();
+
+    /** Splits before it decodes, so an encoded slash stays inside its segment. A plus is a space only in the query. */
+    Target(String uri) {
+        if (!uri.startsWith("/")) {
+            throw invalid("the request's path must start with /");
+        }
+        int mark = uri.indexOf('?');
+        for (String segment : uri.substring(1, mark < 0 ? uri.length() : mark).split("/", -1)) {
+            segments.add(decode("the path", segment));
+        }
+        if (mark >= 0) {
+            for (String pair : uri.substring(mark + 1).replace('+', ' ').split("&", -1)) {
+                if (!pair.isEmpty()) {
+                    String[] parts = pair.split("=", 2);
+                    parameters
+                            .computeIfAbsent(decode("the query", parts[0]), name -> new ArrayList<>(1))
+                            .add(parts.length == 1 ? "" : decode("the query", parts[1]));
+                }
+            }
+        }
+    }
+
+    List<String> segments() {
+        return segments;
+    }
+
+    boolean has(String name) {
+        return parameters.containsKey(name);
+    }
+
+    List<String> all(String name) {
+        known.add(name);
+        return Objects.requireNonNullElse(parameters.remove(name), List.of());
+    }
+
+    @Nullable
+    String optional(String name) {
+        List<String> values = all(name);
+        if (values.size() > 1) {
+            throw invalid(name + " is given more than once");
+        }
+        return values.isEmpty() ? null : values.getFirst();
+    }
+
+    double number(String name) {
+        String text = optional(name);
+        if (text == null) {
+            throw invalid(name + " is missing");
+        }
+        // Many languages print 1e+06, and few callers think to encode a number.
+        double number = Text.decimal(text.replace("e ", "e+").replace("E ", "E+"));
+        if (Double.isNaN(number)) {
+            throw invalid(name + " must be a finite decimal number, not " + Errors.quote(text));
+        }
+        return number;
+    }
+
+    boolean flag(String name, boolean otherwise) {
+        String choice = choice(name, "true", "false");
+        return choice == null ? otherwise : choice.equals("true");
+    }
+
+    @Nullable
+    String choice(String name, String... choices) {
+        String text = optional(name);
+        if (text != null && !List.of(choices).contains(text)) {
+            throw invalid(name + " must be " + String.join(" or ", choices) + ", not " + Errors.quote(text));
+        }
+        return text;
+    }
+
+    /** A misspelt parameter would otherwise give a wrong answer, or an unconditional write. */
+    void refuseOthers() {
+        if (!parameters.isEmpty()) {
+            throw invalid("unknown parameter "
+                    + Errors.quote(parameters.keySet().iterator().next()) + "; this call takes "
+                    + (known.isEmpty() ? "none" : String.join(", ", known)));
+        }
+    }
+
+    /** Each char of the text is one byte of the request. */
+    private static String decode(String where, String text) {
+        byte[] bytes = new byte[text.length()];
+        int size = 0;
+        for (int at = 0; at < text.length(); at++) {
+            int next = text.charAt(at);
+            if (next == '%') {
+                if (at + 2 >= text.length()
+                        || !HexFormat.isHexDigit(text.charAt(at + 1))
+                        || !HexFormat.isHexDigit(text.charAt(at + 2))) {
+                    throw invalid(where + " has a % without two hex digits after it; write a percent sign as %25");
+                }
+                next = HexFormat.fromHexDigits(text, at + 1, at + 3);
+                at += 2;
+            }
+            bytes[size++] = (byte) next;
+        }
+        return Text.utf8(where, Arrays.copyOf(bytes, size));
+    }
+}

@@ -1,0 +1,118 @@
+package dev.meander.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.meander.client.Cursor;
+import dev.meander.client.Explain;
+import dev.meander.client.Item;
+import dev.meander.gateway.common.Bytes;
+import java.util.Arrays;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one answer, straight from the servers' rows: {@link #begin}, {@link #add} for each item, {@link #end}. The
+ * output may be emptied between calls. Until the end it is not valid JSON, so a part cannot pass for the whole.
+ */
+public final class ItemsJson {
+    private static final byte[] LAT = ",\"lat\":".getBytes(UTF_8);
+    private static final byte[] LON = ",\"lon\":".getBytes(UTF_8);
+    private static final byte[] DISTANCE = ",\"distance_m\":".getBytes(UTF_8);
+    private static final byte[] VERSION = ",\"version\":\"".getBytes(UTF_8);
+    private static final byte[] VALUE = ",\"value\":".getBytes(UTF_8);
+    private static final byte[] VALUE_BASE64 = ",\"value_base64\":\"".getBytes(UTF_8);
+    private static final byte[] GEOMETRY = "},\"geometry\":{\"type\":\"Point\",\"coordinates\":[".getBytes(UTF_8);
+
+    /** What each item shows, and whether as GeoJSON. */
+    public record Style(boolean geoJson, boolean values, boolean versions) {}
+
+    private final Style style;
+    private final Bytes out;
+    /** Each item's text up to its id. Rows come grouped by layer, unless sorted. */
+    private byte[] opening = {};
+
+    private String layer = "";
+    private long count;
+
+    public ItemsJson(Style style, Bytes out) {
+        this.style = style;
+        this.out = out;
+    }
+
+    /** One item by itself. */
+    public static byte[] item(Item item, Style style) {
+        ItemsJson json = new ItemsJson(style, new Bytes());
+        json.open(item.layer());
+        Strings.add(json.out, item.id());
+        json.position(item.lat(), item.lon());
+        json.content(item.version(), item.value(), 0, item.value().length);
+        json.close(item.lat(), item.lon());
+        return json.out.take();
+    }
+
+    public void begin() {
+        out.add(style.geoJson ? "{\"type\":\"FeatureCollection\",\"features\":[" : "{\"items\":[");
+    }
+
+    /** Adds the item that the cursor is at. */
+    public void add(Cursor row) {
+        if (count++ > 0) {
+            out.add(',');
+        }
+        open(row.layer());
+        Strings.add(out, row.bytes(), row.idOffset(), row.idLength());
+        position(row.lat(), row.lon());
+        out.add(DISTANCE).addDouble(row.distanceMeters());
+        content(row.version(), row.bytes(), row.valueOffset(), row.valueLength());
+        close(row.lat(), row.lon());
+    }
+
+    public void end(@Nullable Explain explain) {
+        out.add("],\"count\":").addLong(count);
+        if (explain != null) {
+            out.add(",\"explain\":").add(Json.explain(explain));
+        }
+        out.add('}');
+    }
+
+    private void open(String next) {
+        if (!next.equals(layer)) {
+            int start = out.size();
+            out.add(style.geoJson ? "{\"type\":\"Feature\",\"properties\":{\"layer\":" : "{\"layer\":");
+            Strings.add(out, next);
+            out.add(",\"id\":");
+            opening = Arrays.copyOfRange(out.room(0), start, out.size());
+            layer = next;
+        } else {
+            out.add(opening);
+        }
+    }
+
+    private void position(double lat, double lon) {
+        if (!style.geoJson) {
+            out.add(LAT).addDouble(lat).add(LON).addDouble(lon);
+        }
+    }
+
+    private void content(long version, byte[] bytes, int offset, int length) {
+        if (style.versions) {
+            out.add(VERSION).addLong(version).add('"');
+        }
+        if (style.values) {
+            int start = out.size();
+            if (!Strings.add(out.add(VALUE), bytes, offset, length)) {
+                out.setSize(start);
+                out.add(VALUE_BASE64)
+                        .add(Base64.getEncoder().encode(Arrays.copyOfRange(bytes, offset, offset + length)))
+                        .add('"');
+            }
+        }
+    }
+
+    private void close(double lat, double lon) {
+        if (style.geoJson) {
+            out.add(GEOMETRY).addDouble(lon).add(',').addDouble(lat).add(']').add('}');
+        }
+        out.add('}');
+    }
+}

@@ -1,0 +1,171 @@
+package dev.meander.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.meander.client.Explain;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.geo.Cells;
+import dev.meander.geo.Position;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.ClusterStatus;
+import java.io.ByteArrayOutputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+
+/** Every reply that holds no items, as UTF-8. Versions are strings, since they may not fit a double. */
+public final class Json {
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+            .build();
+
+    private Json() {}
+
+    public static byte[] saved(Outcome outcome) {
+        return object(json -> json.writeStringProperty("version", Long.toString(outcome.version())));
+    }
+
+    public static byte[] deleted(Outcome outcome) {
+        return object(json -> json.writeBooleanProperty("deleted", outcome.existed()));
+    }
+
+    public static byte[] count(long count) {
+        return object(json -> json.writeNumberProperty("count", count));
+    }
+
+    public static byte[] error(MeanderException error) {
+        return object(json -> error(json, error));
+    }
+
+    public static byte[] status(ClusterStatus status) {
+        return object(json -> {
+            objects(json, "nodes", status.getNodesList(), node -> node(json, node));
+            objects(json, "ranges", status.getRangesList(), range -> range(json, range));
+            json.writeObjectPropertyStart("totals")
+                    .writeNumberProperty("splits", status.getSplits())
+                    .writeNumberProperty("merges", status.getMerges())
+                    .writeNumberProperty("moves", status.getMoves())
+                    .writeEndObject()
+                    .writeBooleanProperty("serving", status.getServing())
+                    .writeBooleanProperty("settled", status.getSettled())
+                    .writeBooleanProperty("current", status.getCurrent());
+            objects(
+                    json,
+                    "problems",
+                    status.getProblemsList(),
+                    problem -> json.writeStringProperty("what", problem.getWhat())
+                            .writeStringProperty("remedy", problem.getRemedy()));
+        });
+    }
+
+    /** {@code outcomes} has one element for each entry. */
+    public static byte[] batch(List<WriteFields.Entry> entries, List<Outcome> outcomes) {
+        return object(json -> {
+            Iterator<Outcome> next = outcomes.iterator();
+            objects(json, "results", entries, entry -> {
+                Outcome outcome = next.next();
+                if (outcome.error() != null) {
+                    error(json, outcome.error());
+                } else if (entry.delete()) {
+                    json.writeBooleanProperty("deleted", outcome.existed());
+                } else {
+                    json.writeStringProperty("version", Long.toString(outcome.version()));
+                }
+            });
+            json.writeNumberProperty(
+                    "failed", outcomes.stream().filter(each -> !each.saved()).count());
+        });
+    }
+
+    static byte[] explain(Explain explain) {
+        return object(json -> {
+            json.writeArrayPropertyStart("ranges");
+            explain.ranges().forEach(id -> json.writeNumber(id.longValue()));
+            json.writeEndArray();
+            strings(json, "servers", explain.servers());
+            objects(json, "covering", explain.covering(), span -> span(json, span));
+            json.writeNumberProperty("requests", explain.requests())
+                    .writeNumberProperty("hedges", explain.hedges())
+                    .writeNumberProperty("chases", explain.chases());
+        });
+    }
+
+    private static void error(JsonGenerator json, MeanderException error) {
+        // A message may quote an unpaired surrogate, which the round trip replaces.
+        String message = new String(String.valueOf(error.getMessage()).getBytes(UTF_8), UTF_8);
+        json.writeObjectPropertyStart("error")
+                .writeStringProperty("code", error.code().label())
+                .writeStringProperty("message", message)
+                .writeEndObject();
+    }
+
+    private static void node(JsonGenerator json, ClusterStatus.Node node) {
+        json.writeStringProperty("name", node.getName())
+                .writeStringProperty("zone", node.getZone())
+                .writeStringProperty("state", node.getState())
+                .writeNumberProperty("items", node.getItems())
+                .writeStringProperty("address", node.getAddress())
+                .writeNumberProperty("bytes", node.getBytes())
+                .writeNumberProperty("replicas", node.getReplicas())
+                .writeNumberProperty("leaders", node.getLeaders())
+                .writeNumberProperty("work_micros_per_s", node.getWork());
+    }
+
+    private static void range(JsonGenerator json, ClusterStatus.Range range) {
+        json.writeNumberProperty("id", range.getId())
+                .writeStringProperty("kind", range.getKind())
+                .writeNumberProperty("items", range.getItems())
+                .writeStringProperty("leader", range.getLeader().isEmpty() ? null : range.getLeader());
+        strings(json, "replicas", range.getReplicasList());
+        strings(json, "learners", range.getLearnersList());
+        json.writeNumberProperty("bytes", range.getBytes())
+                .writeNumberProperty("writes_per_s", range.getWrites())
+                .writeNumberProperty("read_micros_per_s", range.getReadMicros())
+                .writeNumberProperty("heat", range.getHeat());
+        Span span = Wire.span(range.getSpan());
+        span(json, span);
+        if (Span.GROUND.contains(span.start())) {
+            long middle = (span.start().cell() + span.end().cell()) >>> 1;
+            Position point = Cells.centre(middle);
+            json.writeNumberProperty("lat", point.lat()).writeNumberProperty("lon", point.lon());
+        }
+    }
+
+    private static void span(JsonGenerator json, Span span) {
+        json.writeStringProperty("start", span.start().toString())
+                .writeStringProperty("end", span.end().toString());
+    }
+
+    private static void strings(JsonGenerator json, String name, List<String> values) {
+        json.writeArrayPropertyStart(name);
+        values.forEach(json::writeString);
+        json.writeEndArray();
+    }
+
+    private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
+        json.writeArrayPropertyStart(name);
+        for (T value : values) {
+            json.writeStartObject();
+            fields.accept(value);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static byte[] object(Consumer<JsonGenerator> fields) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), out)) {
+            json.writeStartObject();
+            fields.accept(json);
+            json.writeEndObject();
+        }
+        return out.toByteArray();
+    }
+}

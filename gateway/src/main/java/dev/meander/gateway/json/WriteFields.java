@@ -1,0 +1,240 @@
+package dev.meander.gateway.json;
+
+import static dev.meander.gateway.common.Errors.invalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Longs;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Write;
+import dev.meander.gateway.common.Errors;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+
+/** The fields of one write, read strictly: no unknown or repeated field, no number in quotes, nothing left over. */
+public final class WriteFields {
+    public static final int MAX_BATCH = 10_000;
+
+    /** One element of a batch: a write, or why it is not one. */
+    public record Entry(
+            boolean delete, @Nullable Write write, @Nullable MeanderException error) {}
+
+    private @Nullable String op;
+    private @Nullable String layer;
+    private @Nullable String id;
+    private @Nullable Double lat;
+    private @Nullable Double lon;
+    private byte @Nullable [] value;
+    private @Nullable UnaryOperator<Write> condition;
+    private @Nullable MeanderException firstError;
+
+    /** The fields of a body that holds one write. */
+    public static WriteFields of(byte[] body) {
+        return parse(body, WriteFields::read);
+    }
+
+    /** A bad element spoils only itself. */
+    public static List<Entry> batch(byte[] body) {
+        return parse(body, json -> {
+            if (json.currentToken() != JsonToken.START_OBJECT
+                    || !"writes".equals(json.nextName())
+                    || json.nextToken() != JsonToken.START_ARRAY) {
+                throw invalid("a batch is {\"writes\": [...]}");
+            }
+            List<Entry> entries = new ArrayList<>();
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                if (entries.size() == MAX_BATCH) {
+                    throw new MeanderException(ErrorCode.TOO_LARGE, "a batch is limited to " + MAX_BATCH + " writes");
+                }
+                entries.add(read(json).entry());
+            }
+            if (json.nextToken() != JsonToken.END_OBJECT) {
+                throw invalid("a batch has no field but \"writes\"");
+            }
+            return entries;
+        });
+    }
+
+    public void requireVersion(String text) {
+        Long version = Longs.tryParse(text);
+        if (version == null) {
+            throw invalid("if_version must be a version that a reply gave, not " + Errors.quote(text));
+        }
+        require(true, write -> write.ifVersion(version));
+    }
+
+    public void require(boolean wanted, UnaryOperator<Write> next) {
+        if (wanted) {
+            if (condition != null) {
+                throw invalid("give only one of if_version, if_absent and if_present");
+            }
+            condition = next;
+        }
+    }
+
+    /** The write that a request's method and path name. Fields that repeat those must agree with them. */
+    public Write toWrite(String op, String layer, String id) {
+        if (firstError != null) {
+            throw firstError;
+        }
+        agree("op", this.op, op);
+        agree("layer", this.layer, layer);
+        agree("id", this.id, id);
+        Write write = switch (op) {
+            case "put" ->
+                Write.put(layer, id, given("lat", lat), given("lon", lon), value == null ? new byte[0] : value);
+            case "delete" -> {
+                if (lat != null || lon != null || value != null) {
+                    throw invalid("a delete takes no lat, lon or value");
+                }
+                yield Write.delete(layer, id);
+            }
+            default -> throw invalid("op must be put or delete, not " + Errors.quote(op));
+        };
+        return condition == null ? write : condition.apply(write);
+    }
+
+    private Entry entry() {
+        try {
+            Write write = toWrite(
+                    Objects.requireNonNullElse(op, "put"),
+                    Objects.requireNonNullElse(layer, Item.DEFAULT_LAYER),
+                    Objects.requireNonNullElse(id, ""));
+            return new Entry("delete".equals(op), write, null);
+        } catch (MeanderException e) {
+            return new Entry(false, null, e);
+        }
+    }
+
+    private static <T> T parse(byte[] body, Function<JsonParser, T> reader) {
+        if (!Utf8.isWellFormed(body)) {
+            throw invalid("the body is not valid UTF-8; send other bytes as value_base64");
+        }
+        try (JsonParser json = Json.FACTORY.createParser(ObjectReadContext.empty(), body)) {
+            if (json.nextToken() == null) {
+                throw invalid("the body is empty; it must be a JSON object");
+            }
+            T result = reader.apply(json);
+            if (json.nextToken() != null) {
+                throw invalid("the body has more after its JSON object");
+            }
+            return result;
+        } catch (JacksonException e) {
+            // The parser's advice on its own features and sources means nothing to a caller.
+            String cause =
+                    e.getOriginalMessage().replaceFirst("(: enable `| \\(start marker| \\(for \\w+ starting).*", "");
+            String where =
+                    e.getLocation() == null ? "" : " at byte " + e.getLocation().getByteOffset();
+            throw invalid("the body is not valid JSON" + where + ": " + cause);
+        }
+    }
+
+    private static WriteFields read(JsonParser json) {
+        WriteFields fields = new WriteFields();
+        if (json.currentToken() != JsonToken.START_OBJECT) {
+            fields.firstError = invalid("a write must be a JSON object");
+            json.skipChildren();
+            return fields;
+        }
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            json.nextToken();
+            try {
+                fields.set(name, json);
+            } catch (MeanderException e) {
+                fields.firstError = Objects.requireNonNullElse(fields.firstError, e);
+                json.skipChildren();
+            }
+        }
+        return fields;
+    }
+
+    private void set(String name, JsonParser json) {
+        switch (name) {
+            case "op" -> op = text(name, json);
+            case "layer" -> layer = text(name, json);
+            case "id" -> id = text(name, json);
+            case "lat" -> lat = number(name, json);
+            case "lon" -> lon = number(name, json);
+            case "value", "value_base64" -> setValue(name, json);
+            case "if_version" -> requireVersion(text(name, json));
+            case "if_absent" -> require(flag(name, json), Write::ifAbsent);
+            case "if_present" -> require(flag(name, json), Write::ifPresent);
+            default ->
+                throw invalid("unknown field " + Errors.quote(name) + "; a write has lat, lon, value or value_base64,"
+                        + " and if_version, if_absent or if_present");
+        }
+    }
+
+    private void setValue(String name, JsonParser json) {
+        if (json.currentToken() == JsonToken.VALUE_NULL) {
+            return;
+        }
+        if (value != null) {
+            throw invalid("give value or value_base64, not both");
+        }
+        String text = text(name, json);
+        try {
+            if (name.equals("value")) {
+                // Throws at an unpaired surrogate, which getBytes would turn into '?'.
+                int unused = Utf8.encodedLength(text);
+                value = text.getBytes(UTF_8);
+            } else {
+                value = Base64.getDecoder().decode(text);
+            }
+        } catch (IllegalArgumentException e) {
+            throw invalid(name + " is malformed: " + e.getMessage());
+        }
+    }
+
+    private static String text(String name, JsonParser json) {
+        expect(json.currentToken() == JsonToken.VALUE_STRING, name, "a string", json);
+        return json.getString();
+    }
+
+    private static double number(String name, JsonParser json) {
+        expect(json.currentToken().isNumeric(), name, "a number", json);
+        return json.getDoubleValue();
+    }
+
+    private static boolean flag(String name, JsonParser json) {
+        expect(json.currentToken().isBoolean(), name, "true or false", json);
+        return json.getBooleanValue();
+    }
+
+    private static void expect(boolean holds, String name, String wanted, JsonParser json) {
+        if (!holds) {
+            String found = switch (json.currentToken()) {
+                case START_OBJECT -> "an object";
+                case START_ARRAY -> "an array";
+                case VALUE_STRING -> "the string " + Errors.quote(json.getString());
+                default -> json.getString();
+            };
+            throw invalid(name + " must be " + wanted + ", not " + found);
+        }
+    }
+
+    private static double given(String name, @Nullable Double number) {
+        if (number == null) {
+            throw invalid(name + " is missing");
+        }
+        return number;
+    }
+
+    private static void agree(String name, @Nullable String field, String wanted) {
+        if (field != null && !field.equals(wanted)) {
+            throw invalid("the body's " + name + " is " + Errors.quote(field) + ", but the request is for "
+                    + Errors.quote(wanted));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package dev.meander.gateway.resp;
+
+import static dev.meander.gateway.common.Errors.invalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
+import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** One command, read from left to right. Where Redis has a message for a mistake, the same one is given. */
+final class Arguments {
+    /** In lower case. */
+    final String name;
+    /** What the decoder reserved for it. */
+    final long heldBytes;
+
+    private final List<byte[]> parts;
+    private int next = 1;
+
+    Arguments(List<byte[]> parts, long heldBytes) {
+        this.parts = parts;
+        this.heldBytes = heldBytes;
+        this.name = Ascii.toLowerCase(new String(parts.getFirst(), UTF_8));
+    }
+
+    static MeanderException syntaxError() {
+        return invalid("syntax error");
+    }
+
+    int remaining() {
+        return parts.size() - next;
+    }
+
+    byte[] bytes() {
+        if (remaining() == 0) {
+            throw syntaxError();
+        }
+        return parts.get(next++);
+    }
+
+    String key() {
+        return Text.utf8("the key", bytes());
+    }
+
+    String member() {
+        return Text.utf8("the member", bytes());
+    }
+
+    String text() {
+        return new String(bytes(), UTF_8);
+    }
+
+    /** The next argument in lower case. */
+    String word() {
+        return Ascii.toLowerCase(text());
+    }
+
+    /** Moves past the next argument if it is this word. */
+    boolean skip(String word) {
+        boolean found = remaining() > 0 && Ascii.equalsIgnoreCase(word, new String(parts.get(next), UTF_8));
+        next += found ? 1 : 0;
+        return found;
+    }
+
+    <T> List<T> rest(Function<Arguments, T> reader) {
+        List<T> all = new ArrayList<>();
+        while (remaining() > 0) {
+            all.add(reader.apply(this));
+        }
+        return all;
+    }
+
+    double number(String complaint) {
+        double number = Text.decimal(text());
+        if (Double.isNaN(number)) {
+            throw invalid(complaint);
+        }
+        return number;
+    }
+
+    long integer() {
+        Long number = Longs.tryParse(text());
+        if (number == null) {
+            throw invalid("value is not an integer or out of range");
+        }
+        return number;
+    }
+
+    Point point() {
+        double lon = number("value is not a valid float");
+        double lat = number("value is not a valid float");
+        if (Math.abs(lon) > 180 || Math.abs(lat) > Point.MAX_LAT) {
+            throw invalid(String.format(Locale.ROOT, "invalid longitude,latitude pair %f,%f", lon, lat));
+        }
+        return new Point(lat, lon);
+    }
+
+    /** Metres in the unit that comes next. */
+    double unit() {
+        return switch (word()) {
+            case "m" -> 1;
+            case "km" -> 1000;
+            case "ft" -> 0.3048;
+            case "mi" -> 1609.34;
+            default -> throw invalid("unsupported unit provided. please use M, KM, FT, MI");
+        };
+    }
+}

@@ -1,0 +1,187 @@
+package dev.meander.gateway.resp;
+
+import static dev.meander.gateway.common.Errors.invalid;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.meander.client.Answer;
+import dev.meander.client.Cursor;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Pages;
+import dev.meander.client.Search;
+import dev.meander.geo.Geo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One run of a {@link GeoQuery}: searches a circle that holds its shape, and keeps what Redis's geometry puts inside.
+ * A reply starts with its length, so the matches are gathered before any is sent.
+ */
+final class GeoSearch {
+    private static final int MAX_MATCHES = 1_000_000;
+    /** What a match costs in memory beyond its id, with its text in the reply. */
+    private static final int MATCH_BYTES = 160;
+    /** Extra neighbours to ask for, since snapping may reorder those that are nearly tied. */
+    private static final int SPARE_NEIGHBOURS = 4;
+    /** Bounds the search for ties, which on a pile of items would otherwise read the pile. */
+    private static final int MAX_SPARE_FOR_TIES = 64;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Match(byte[] id, Point point, double meters) {}
+
+    private static final Comparator<Match> NEAREST =
+            Comparator.comparingDouble(Match::meters).thenComparing(Match::id, Arrays::compareUnsigned);
+
+    private final RespConnection connection;
+    private final GeoQuery query;
+    private final Point centre;
+    private final Search circle;
+    private final List<Match> matches = new ArrayList<>();
+    private long heldBytes;
+
+    private GeoSearch(RespConnection connection, GeoQuery query, Point centre) {
+        this.connection = connection;
+        this.query = query;
+        this.centre = centre;
+        double radians = Math.min(4, (query.reachMeters() + Point.SNAP_METERS) / Point.EARTH_RADIUS_METERS);
+        this.circle = Search.circle(centre.lat(), centre.lon(), radians * Geo.EARTH_RADIUS_METERS)
+                .layers(query.layer)
+                .withoutValues();
+    }
+
+    static CompletableFuture<Reply> run(RespConnection connection, Arguments arguments) {
+        GeoQuery query = new GeoQuery(arguments);
+        if (query.centre != null) {
+            return new GeoSearch(connection, query, query.centre).run();
+        }
+        return ReadCommands.locate(connection, query.layer, requireNonNull(query.member))
+                .thenCompose(centre -> centre.isPresent()
+                        ? new GeoSearch(connection, query, centre.get()).run()
+                        : withoutCentre(connection, query.layer));
+    }
+
+    /** To Redis a missing member is an error, unless the whole key is missing. */
+    private static CompletableFuture<Reply> withoutCentre(RespConnection connection, String layer) {
+        return connection
+                .client()
+                .search(ReadCommands.everywhere(layer).nearest(1))
+                .thenApply(answer -> {
+                    if (answer.size() > 0) {
+                        throw invalid("could not decode requested zset member");
+                    }
+                    return Reply.array(List.of());
+                });
+    }
+
+    private CompletableFuture<Reply> run() {
+        boolean nearest = query.count > 0
+                && query.count <= MAX_MATCHES
+                && (query.any || query.order == GeoQuery.Order.NEAREST_FIRST);
+        return (nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll())
+                .whenComplete((done, thrown) -> connection.release(heldBytes))
+                .thenApply(done -> this::write);
+    }
+
+    /** Asks for more neighbours until those that it has not seen cannot be among the best. */
+    private CompletableFuture<Void> gatherNearest(int limit) {
+        return connection.client().search(circle.nearest(limit)).thenCompose(answer -> {
+            matches.clear();
+            double farthest = gather(answer) * Point.EARTH_RADIUS_METERS / Geo.EARTH_RADIUS_METERS;
+            trim(NEAREST);
+            boolean settled = matches.size() == query.count
+                    && (query.any
+                            || limit - query.count >= MAX_SPARE_FOR_TIES
+                            || matches.getLast().meters < farthest - Point.SNAP_METERS);
+            if (settled || answer.size() < limit) {
+                return completedFuture(null);
+            }
+            return gatherNearest(Math.max(2 * limit, query.count + MAX_SPARE_FOR_TIES));
+        });
+    }
+
+    private CompletableFuture<Void> gatherAll() {
+        Pages<Answer> pages = connection.client().stream(circle);
+        return gatherRest(pages).whenComplete((done, thrown) -> pages.close());
+    }
+
+    private CompletableFuture<Void> gatherRest(Pages<Answer> pages) {
+        return pages.next().thenCompose(page -> {
+            if (page.isEmpty()) {
+                return completedFuture(null);
+            }
+            if (!connection.channel.isActive()) {
+                throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
+            }
+            gather(page.get());
+            if (query.count > 0 && matches.size() / 2 > query.count) {
+                trim(order());
+            }
+            return gatherRest(pages);
+        });
+    }
+
+    /** Returns the distance of the last row, as the cluster measures it. */
+    private double gather(Answer answer) {
+        double last = 0;
+        long idBytes = 0;
+        for (Cursor row = answer.cursor(); row.next(); ) {
+            Point point = Point.snapped(row.lat(), row.lon());
+            double meters = centre.metersTo(point);
+            if (query.contains(centre, point, meters)) {
+                byte[] id = Arrays.copyOfRange(row.bytes(), row.idOffset(), row.valueOffset());
+                matches.add(new Match(id, point, meters));
+            }
+            idBytes += row.idLength();
+            last = query.count > 0 ? row.distanceMeters() : 0;
+        }
+        if (matches.size() > MAX_MATCHES) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE,
+                    "a reply is limited to " + MAX_MATCHES + " members; use COUNT, or HTTP, which streams");
+        }
+        long needed = matches.size() * (MATCH_BYTES + 2 * idBytes / Math.max(1, answer.size()));
+        if (needed > heldBytes) {
+            connection.reserve(needed - heldBytes);
+            heldBytes = needed;
+        }
+        return last;
+    }
+
+    private Comparator<Match> order() {
+        return query.order == GeoQuery.Order.FARTHEST_FIRST ? NEAREST.reversed() : NEAREST;
+    }
+
+    private void trim(Comparator<Match> order) {
+        matches.sort(order);
+        if (query.count > 0 && matches.size() > query.count) {
+            matches.subList(query.count, matches.size()).clear();
+        }
+    }
+
+    private void write(ReplyWriter out) {
+        if (query.order != GeoQuery.Order.NONE) {
+            trim(order());
+        }
+        int extras = (query.withDistance ? 1 : 0) + (query.withHash ? 1 : 0) + (query.withPoint ? 1 : 0);
+        out.array(matches.size());
+        for (Match match : matches) {
+            if (extras > 0) {
+                out.array(1 + extras);
+            }
+            out.bulk(match.id);
+            if (query.withDistance) {
+                out.distance(match.meters / query.unit);
+            }
+            if (query.withHash) {
+                out.integer(match.point.score());
+            }
+            if (query.withPoint) {
+                out.point(match.point);
+            }
+        }
+    }
+}

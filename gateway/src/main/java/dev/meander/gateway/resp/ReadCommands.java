@@ -1,0 +1,57 @@
+package dev.meander.gateway.resp;
+
+import dev.meander.client.Search;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** GEOPOS, GEOHASH, GEODIST and ZCARD. */
+final class ReadCommands {
+    private ReadCommands() {}
+
+    static CompletableFuture<Reply> geopos(RespConnection connection, Arguments arguments) {
+        return each(connection, arguments, point -> out -> out.point(point), ReplyWriter::noArray);
+    }
+
+    static CompletableFuture<Reply> geohash(RespConnection connection, Arguments arguments) {
+        return each(connection, arguments, point -> out -> out.bulk(point.geohash()), ReplyWriter::noString);
+    }
+
+    static CompletableFuture<Reply> geodist(RespConnection connection, Arguments arguments) {
+        String layer = arguments.key();
+        List<String> members = List.of(arguments.member(), arguments.member());
+        if (arguments.remaining() > 1) {
+            throw Arguments.syntaxError();
+        }
+        double unit = arguments.remaining() == 1 ? arguments.unit() : 1;
+        return Waves.map(members, member -> locate(connection, layer, member)).thenApply(found -> {
+            List<Point> points = found.stream().flatMap(Optional::stream).toList();
+            return points.size() < 2
+                    ? ReplyWriter::noString
+                    : out -> out.distance(points.get(0).metersTo(points.get(1)) / unit);
+        });
+    }
+
+    static CompletableFuture<Reply> zcard(RespConnection connection, Arguments arguments) {
+        return connection.client().count(everywhere(arguments.key())).thenApply(Reply::of);
+    }
+
+    static Search everywhere(String layer) {
+        return Search.circle(0, 0, 4 * Point.EARTH_RADIUS_METERS).layers(layer).withoutValues();
+    }
+
+    static CompletableFuture<Optional<Point>> locate(RespConnection connection, String layer, String member) {
+        return connection.client().get(layer, member).thenApply(item -> item.map(Point::snapped));
+    }
+
+    private static CompletableFuture<Reply> each(
+            RespConnection connection, Arguments arguments, Function<Point, Reply> present, Reply absent) {
+        String layer = arguments.key();
+        return Waves.map(
+                        arguments.rest(Arguments::member),
+                        member -> locate(connection, layer, member)
+                                .thenApply(point -> point.map(present).orElse(absent)))
+                .thenApply(Reply::array);
+    }
+}

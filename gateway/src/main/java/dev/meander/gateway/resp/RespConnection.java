@@ -1,0 +1,203 @@
+package dev.meander.gateway.resp;
+
+import static dev.meander.gateway.common.Errors.invalid;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.common.Connection;
+import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.Worker;
+import dev.meander.protocol.Link.Access;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a pipeline so that the caller cannot tell it from one command at a time. Reads run beside reads and writes
+ * beside writes, but never one beside the other; writes of one member take turns; replies leave in order.
+ */
+public final class RespConnection extends Connection {
+    /** Bounds the commands that run at once. A heavier command runs alone. */
+    static final int MAX_WEIGHT = 2048;
+
+    /** Many clients send a whole pipeline before they read, and would deadlock if the gateway stopped reading early. */
+    private static final WriteBufferWaterMark UNREAD_REPLIES = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+    private static final int MAX_QUEUED_REPLIES = 4096;
+    private static final AtomicLong IDS = new AtomicLong();
+
+    final long id = IDS.incrementAndGet();
+    final Turns turns = new Turns();
+
+    @Nullable
+    Access access;
+
+    boolean resp3;
+    String name = "";
+
+    private final Queue<Slot> slots = new ArrayDeque<>();
+    private Command.Kind runningKind = Command.Kind.READ;
+    private int runningWeight;
+    private boolean quitting;
+    /** From a refused MULTI to its EXEC: the caller is told that the transaction failed, so none of it may run. */
+    private boolean inTransaction;
+
+    /** A command's place in the order of replies. */
+    private static final class Slot {
+        byte @Nullable [] reply;
+    }
+
+    private RespConnection(Worker worker, Channel channel) {
+        super(worker, channel);
+        access = worker.security().access(null);
+    }
+
+    public static void serve(Worker worker, Channel channel) {
+        RespConnection connection = new RespConnection(worker, channel);
+        channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
+        channel.pipeline().addLast(new CommandDecoder(connection), connection);
+    }
+
+    AsyncClient client() {
+        return worker.client();
+    }
+
+    /** Closes once every command so far has its reply, and ignores any that follow. */
+    void quit() {
+        quitting = true;
+    }
+
+    @Override
+    protected boolean offer(Object message) {
+        if (quitting) {
+            return true;
+        }
+        if (message instanceof CommandDecoder.Fatal fatal) {
+            quit();
+            fill(newSlot(), resp3, out -> out.error("ERR " + fatal.message()));
+            return true;
+        }
+        if (slots.size() >= MAX_QUEUED_REPLIES) {
+            return false;
+        }
+        Arguments arguments = (Arguments) message;
+        Command command;
+        try {
+            admit();
+            command = find(arguments);
+        } catch (MeanderException e) {
+            release(arguments.heldBytes);
+            worker.metrics().record("resp", "refused", e.code(), System.nanoTime());
+            fill(newSlot(), resp3, failure(e));
+            return true;
+        }
+        int weight = command.isLocal() ? 0 : command.weight() + arguments.remaining();
+        if (weight > 0 && runningWeight > 0 && (command.kind() != runningKind || runningWeight + weight > MAX_WEIGHT)) {
+            return false;
+        }
+        run(command, arguments, weight);
+        return true;
+    }
+
+    @Override
+    protected boolean busy() {
+        return !slots.isEmpty();
+    }
+
+    @Override
+    protected boolean mayIdle() {
+        return access != null && (busy() || !holdsMemory());
+    }
+
+    @Override
+    protected void wake() {}
+
+    private Command find(Arguments arguments) {
+        boolean refused = inTransaction;
+        inTransaction = arguments.name.equals("multi")
+                || (inTransaction && !arguments.name.equals("exec") && !arguments.name.equals("discard"));
+        Command command = Command.find(arguments);
+        if (command.kind() == Command.Kind.GREETING) {
+            return command;
+        }
+        if (access == null) {
+            throw new MeanderException(ErrorCode.UNAUTHORIZED, "NOAUTH Authentication required.");
+        }
+        if (command.kind() == Command.Kind.WRITE && access.compareTo(Access.WRITE) < 0) {
+            throw new MeanderException(ErrorCode.UNAUTHORIZED, "NOPERM the token is read-only");
+        }
+        if (refused) {
+            throw invalid("not run, since it follows a refused MULTI; send DISCARD, then do without the transaction");
+        }
+        return command;
+    }
+
+    private void run(Command command, Arguments arguments, int weight) {
+        long startNanos = System.nanoTime();
+        Slot slot = newSlot();
+        runningKind = weight > 0 ? command.kind() : runningKind;
+        runningWeight += weight;
+        CompletableFuture<Reply> result;
+        try {
+            result = command.handler().apply(this, arguments);
+        } catch (RuntimeException e) {
+            result = failedFuture(e);
+        }
+        // Read after the handler, since HELLO replies in the version that it chose.
+        boolean version3 = resp3;
+        result.whenComplete((reply, thrown) -> {
+            MeanderException error = thrown == null ? null : Errors.of(thrown);
+            runningWeight -= weight;
+            release(arguments.heldBytes);
+            worker.metrics().record("resp", arguments.name, error == null ? null : error.code(), startNanos);
+            fill(slot, version3, error == null ? reply : failure(error));
+            advance();
+        });
+    }
+
+    private Slot newSlot() {
+        Slot slot = new Slot();
+        slots.add(slot);
+        return slot;
+    }
+
+    /** Encodes a reply, and sends all that no longer wait for an earlier one. */
+    private void fill(Slot slot, boolean version3, Reply reply) {
+        Bytes out = worker.scratch();
+        reply.writeTo(new ReplyWriter(out, version3));
+        if (slot != slots.peek()) {
+            hold(out.size());
+            slot.reply = out.take();
+            return;
+        }
+        slots.remove();
+        for (Slot next = slots.peek(); next != null && next.reply != null; next = slots.peek()) {
+            out.add(next.reply);
+            release(next.reply.length);
+            slots.remove();
+        }
+        ByteBuf replies = out.take(channel.alloc());
+        send(replies, replies.readableBytes());
+        if (quitting && slots.isEmpty()) {
+            closeWhenSent();
+        }
+    }
+
+    private static Reply failure(MeanderException error) {
+        String message = String.valueOf(error.getMessage());
+        String text = switch (error.code()) {
+            case INVALID -> "ERR " + message;
+            case UNAUTHORIZED -> message.startsWith("NO") ? message : "NOPERM " + message;
+            default -> "ERR " + error.code().label() + ": " + message;
+        };
+        return out -> out.error(text);
+    }
+}

@@ -1,0 +1,2 @@
+/** The Redis GEO commands. */
+package dev.meander.gateway.resp;

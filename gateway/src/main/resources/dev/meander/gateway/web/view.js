@@ -1,0 +1,40 @@
+// Small pieces that the panels share. Text from the cluster only ever becomes text nodes, never markup.
+
+const PALETTE = ['4cc9f0', 'f7b32b', 'f25f9c', '7ae582', 'a78bfa', 'ff7f51', '2ec4b6', 'e9ec6b', '5b8def', 'e08bd8'];
+const colours = new Map();
+
+export const $ = id => document.getElementById(id);
+export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3}).format;
+export const plural = (count, noun) => `${count} ${noun}${count === 1 ? '' : 's'}`;
+export const metres = m => m < 1000 ? `${m.toFixed(m < 10 ? 1 : 0)} m` : `${(m / 1000).toFixed(m < 1e5 ? 1 : 0)} km`;
+
+export function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), {className});
+  made.append(...children);
+  return made;
+}
+
+/** A server's colour, as [r, g, b]. It keeps it for as long as the page is open. */
+export function colourOf(name) {
+  if (!colours.has(name)) {
+    const shade = 1 - 0.25 * (Math.floor(colours.size / PALETTE.length) % 3);
+    colours.set(name, PALETTE[colours.size % PALETTE.length].match(/../g).map(hex => parseInt(hex, 16) * shade));
+  }
+  return colours.get(name);
+}
+
+export function tinted(made, server) {
+  made.style.setProperty('--colour', `rgb(${colourOf(server)})`);
+  return made;
+}
+
+export const serverLabel = name => tinted(element('span', 'server', name), name);
+
+export async function api(path) {
+  const token = $('token').value;
+  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {}});
+  $('login').hidden = response.status !== 401;
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error.message);
+  return body;
+}
