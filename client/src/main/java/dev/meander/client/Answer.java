@@ -1,37 +1,88 @@
 package dev.meander.client;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The items that a search found, or one page of them: a view over the bytes that the servers sent. */
+/**
+ * The items that a search found, or one page of them: a view over the bytes that the servers sent. Safe to share
+ * between threads. Decoding and sorting happen on the thread that reads it, not on the client's loop.
+ */
 public final class Answer {
-    Answer() {}
+    private final Search search;
+    private final Trace.Snapshot trace;
+    private final List<Chunk> chunks;
+    private final List<Row> rows;
+    private final int size;
+    private volatile @Nullable List<Row> order;
+
+    /** Holds the items of both lists; {@code rows} only if the search is sorted. */
+    Answer(Search search, Trace.Snapshot trace, List<Chunk> chunks, List<Row> rows) {
+        this.search = search;
+        this.trace = trace;
+        this.chunks = chunks;
+        this.rows = rows;
+        int count = rows.size();
+        for (Chunk chunk : chunks) {
+            count += chunk.count;
+        }
+        this.size = count;
+    }
 
     public int size() {
-        return 0;
+        return size;
     }
 
     /** Reads the items without making an object for each. */
     public Cursor cursor() {
-        return new Cursor();
+        return new Cursor(chunks, search.sorted ? order() : null, search.centre);
     }
 
     /** Decodes every item. */
     public List<Hit> hits() {
-        return List.of();
+        return decode(cursor -> new Hit(cursor.item(), cursor.distanceMeters()));
     }
 
     /** Decodes every item. */
     public List<Item> items() {
-        return List.of();
+        return decode(Cursor::item);
     }
 
     /** How many servers the search has contacted, hedges and retries included. */
     public int serversContacted() {
-        return 0;
+        return trace.servers().size();
     }
 
     /** How the search has run, up to this page. Any answer can say; it costs nothing until asked. */
     public Explain explain() {
-        throw new UnsupportedOperationException();
+        return trace.explain(search.area);
+    }
+
+    @Override
+    public String toString() {
+        return size + " items: " + search;
+    }
+
+    private <T> List<T> decode(Function<Cursor, T> decoder) {
+        List<T> all = new ArrayList<>(size);
+        for (Cursor cursor = cursor(); cursor.next(); ) {
+            all.add(decoder.apply(cursor));
+        }
+        return all;
+    }
+
+    private List<Row> order() {
+        List<Row> sorted = order;
+        if (sorted == null) {
+            sorted = new ArrayList<>(size);
+            sorted.addAll(rows);
+            for (Chunk chunk : chunks) {
+                Row.addAll(chunk, search.centre, sorted);
+            }
+            sorted.sort(Row.LISTING);
+            order = sorted;
+        }
+        return sorted;
     }
 }

@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.geo.Geo;
 import dev.meander.protocol.ItemName;
 
 /** Refuses bad input before anything is sent. */
@@ -17,11 +18,10 @@ final class Checks {
     }
 
     static void position(double lat, double lon) {
-        if (!(Math.abs(lat) <= 90)) {
-            throw invalid("latitude must be from -90 to 90, not " + lat);
-        }
-        if (!(Math.abs(lon) <= 180)) {
-            throw invalid("longitude must be from -180 to 180, not " + lon);
+        try {
+            Geo.checkPosition(lat, lon);
+        } catch (IllegalArgumentException e) {
+            throw invalid(e);
         }
     }
 
@@ -34,6 +34,10 @@ final class Checks {
 
     static MeanderException invalid(String message) {
         return new MeanderException(ErrorCode.INVALID, message);
+    }
+
+    static MeanderException invalid(IllegalArgumentException refusal) {
+        return invalid(String.valueOf(refusal.getMessage()));
     }
 
     private static byte[] text(String what, String text, int limit) {

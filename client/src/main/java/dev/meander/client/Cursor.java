@@ -2,23 +2,58 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.geo.Circle;
 import dev.meander.protocol.Rows;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Walks an answer. Starts before the first item. Only {@link #id}, {@link #value} and {@link #item} allocate. */
 public final class Cursor {
+    private final List<Chunk> chunks;
+    /** The items in order, for a sorted answer; the chunks are then not used. */
+    private final @Nullable List<Row> order;
+
+    private final Circle centre;
+    private int nextIndex;
+    private int leftInChunk;
+    private String layer = "";
     private byte[] rows = {};
     private int at;
 
-    Cursor() {}
+    Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre) {
+        this.chunks = chunks;
+        this.order = order;
+        this.centre = centre;
+    }
 
     /** Moves to the next item; false when there is none. */
     public boolean next() {
-        return false;
+        if (leftInChunk > 0) {
+            leftInChunk--;
+            at += Rows.size(rows, at);
+            return true;
+        }
+        if (nextIndex == (order == null ? chunks.size() : order.size())) {
+            return false;
+        }
+        Chunk chunk;
+        if (order == null) {
+            chunk = chunks.get(nextIndex++);
+            leftInChunk = chunk.count - 1;
+            at = chunk.start;
+        } else {
+            Row row = order.get(nextIndex++);
+            chunk = row.chunk;
+            at = row.at;
+        }
+        layer = chunk.layer;
+        rows = chunk.rows;
+        return true;
     }
 
     public String layer() {
-        return "";
+        return layer;
     }
 
     public double lat() {
@@ -34,7 +69,7 @@ public final class Cursor {
     }
 
     public double distanceMeters() {
-        return 0;
+        return order == null ? centre.distanceMeters(lat(), lon()) : order.get(nextIndex - 1).distanceMeters;
     }
 
     /** The array that holds this item's id (UTF-8) and value, not to be changed. It differs from item to item. */

@@ -1,71 +1,200 @@
 package dev.meander.client;
 
-import dev.meander.protocol.*;
+import dev.meander.net.NettyRuntime;
+import dev.meander.net.Security;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
-import java.util.*;
-import java.util.function.*;
+import dev.meander.wire.DrainReply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** The blocking client, with its own thread. An overload of connect will take a Security. */
+/**
+ * The blocking client. It has one thread of its own, is safe to share, and connects to servers as it needs them. Calls
+ * throw {@link MeanderException}; {@link AsyncClient} describes them.
+ */
 public final class MeanderClient implements AutoCloseable {
-    private MeanderClient() {}
+    private static final int SLICE_WRITES = 8192;
+    private static final int SLICE_BYTES = 8 << 20;
+    private static final int SLICES_IN_FLIGHT = 4;
 
+    private final NettyRuntime runtime;
+    private final AsyncClient async;
+    private final int sliceWrites;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private MeanderClient(ClientOptions options, Security security) {
+        runtime = NettyRuntime.start("meander-client", security, MeanderClient::uncaught);
+        async = AsyncClient.on(runtime, runtime, options, runtime::inLoop);
+        sliceWrites = Math.max(1, Math.min(SLICE_WRITES, options.maxWrites() / SLICES_IN_FLIGHT));
+    }
+
+    /** Takes {@code host:port} addresses, separated by commas. Returns at once; a wrong address fails the first call. */
     public static MeanderClient connect(String servers) {
-        throw new UnsupportedOperationException();
+        return connect(ClientOptions.of(servers));
     }
 
     public static MeanderClient connect(ClientOptions options) {
-        throw new UnsupportedOperationException();
+        return connect(options, Security.none());
     }
 
+    public static MeanderClient connect(ClientOptions options, Security security) {
+        return new MeanderClient(options, security);
+    }
+
+    /** The same client, with futures. */
     public AsyncClient async() {
-        throw new UnsupportedOperationException();
+        return async;
     }
 
     public Outcome put(String layer, String id, double lat, double lon, byte[] value) {
-        throw new UnsupportedOperationException();
+        return write(Write.put(layer, id, lat, lon, value));
     }
 
     public Outcome delete(String layer, String id) {
-        throw new UnsupportedOperationException();
+        return write(Write.delete(layer, id));
     }
 
     public Outcome write(Write write) {
-        throw new UnsupportedOperationException();
+        return await(() -> async.write(write));
     }
 
+    /** Takes any number of writes, and feeds them in as fast as the cluster saves them. */
     public List<Outcome> batch(List<Write> writes) {
-        throw new UnsupportedOperationException();
+        checkThread();
+        List<Outcome> outcomes = new ArrayList<>(writes.size());
+        ArrayDeque<CompletableFuture<List<Outcome>>> inFlight = new ArrayDeque<>();
+        List<Write> slice = new ArrayList<>();
+        long bytes = 0;
+        for (Write write : writes) {
+            slice.add(write);
+            bytes += write.value.length;
+            if (slice.size() == sliceWrites || bytes >= SLICE_BYTES) {
+                inFlight.add(send(slice));
+                slice = new ArrayList<>();
+                bytes = 0;
+                if (inFlight.size() == SLICES_IN_FLIGHT) {
+                    outcomes.addAll(inFlight.remove().join());
+                }
+            }
+        }
+        inFlight.add(send(slice));
+        inFlight.forEach(future -> outcomes.addAll(future.join()));
+        return outcomes;
     }
 
     public Optional<Item> get(String layer, String id) {
-        throw new UnsupportedOperationException();
+        return await(() -> async.get(layer, id));
     }
 
     public Answer search(Search search) {
-        throw new UnsupportedOperationException();
+        return await(() -> async.search(search));
     }
 
+    /** Hands over each page on the calling thread. The answer is whole only if this returns normally. */
     public void stream(Search search, Consumer<Answer> onPage) {
-        throw new UnsupportedOperationException();
+        read(async.stream(search), onPage);
     }
 
     public long count(Search search) {
-        throw new UnsupportedOperationException();
+        return await(() -> async.count(search));
     }
 
+    /** Hands over each page on the calling thread. The export is whole only if this returns normally. */
     public void export(Collection<String> layers, Consumer<List<Item>> onPage) {
-        throw new UnsupportedOperationException();
+        read(async.export(layers), onPage);
     }
 
     public <T> T readMap(Function<ClusterMap, T> reader) {
-        throw new UnsupportedOperationException();
+        await(async::ready);
+        return await(() -> async.readMap(reader));
+    }
+
+    public ClusterStatus status() {
+        return await(async::status);
+    }
+
+    public DrainReply drain(String server) {
+        return await(() -> async.drain(server));
+    }
+
+    public DrainReply cancelDrain(String server) {
+        return await(() -> async.cancelDrain(server));
+    }
+
+    public boolean layOut(List<Write> sample, long items, long bytes) {
+        return await(() -> async.layOut(sample, items, bytes));
+    }
+
+    public boolean isLaidOut() {
+        return await(async::isLaidOut);
     }
 
     public ControlReply control(ControlRequest request) {
-        throw new UnsupportedOperationException();
+        return await(() -> async.control(request));
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        async.close();
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(runtime::close, runtime);
+        if (!runtime.inLoop()) {
+            stopped.join();
+            runtime.close();
+        }
+    }
+
+    /** A slice that is refused whole still gives an outcome for each write, since earlier slices may have been saved. */
+    private CompletableFuture<List<Outcome>> send(List<Write> slice) {
+        return async.batch(slice)
+                .exceptionally(
+                        error -> Collections.nCopies(slice.size(), new Outcome(0, false, (MeanderException) error)));
+    }
+
+    private <T> void read(Pages<T> pages, Consumer<T> onPage) {
+        try (pages) {
+            for (Optional<T> page = await(pages::next); page.isPresent(); page = await(pages::next)) {
+                onPage.accept(page.get());
+            }
+        }
+    }
+
+    /** Not interruptible: every call ends by its timeout, and a write's outcome should not be lost. */
+    private <T> T await(Supplier<CompletableFuture<T>> call) {
+        checkThread();
+        try {
+            return call.get().join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof MeanderException error) {
+                throw new MeanderException(error.code(), String.valueOf(error.getMessage()));
+            }
+            throw e;
+        }
+    }
+
+    private void checkThread() {
+        if (runtime.inLoop()) {
+            throw new IllegalStateException(
+                    "a blocking call on the client's own thread would never return; use async()");
+        }
+    }
+
+    private static void uncaught(Throwable error) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+    }
 }

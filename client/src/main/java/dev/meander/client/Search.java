@@ -1,40 +1,56 @@
 package dev.meander.client;
 
+import dev.meander.geo.Area;
+import dev.meander.geo.Box;
+import dev.meander.geo.Circle;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /** What to look for. Immutable. Every method throws {@link MeanderException} on bad input. */
 public final class Search {
-    static final int MAX_LAYERS = 1024;
+    private static final int MAX_LAYERS = 256;
 
-    /** Degrees, edges included. */
-    record Edges(double south, double west, double north, double east) {}
+    final Area area;
+    /** Distances are measured from this circle's centre. */
+    final Circle centre;
 
-    private final double lat;
-    private final double lon;
-    private final double radiusMeters;
-    private final @org.jspecify.annotations.Nullable Edges box;
-    private List<String> layers = List.of();
-    private int limit;
-    private boolean sorted;
-    private boolean values = true;
+    final List<String> layers;
+    /** 0 for everything. */
+    final int limit;
 
-    private Search(double lat, double lon, double radiusMeters, @org.jspecify.annotations.Nullable Edges box) {
-        this.lat = lat;
-        this.lon = lon;
-        this.radiusMeters = radiusMeters;
-        this.box = box;
+    final boolean sorted;
+    final boolean values;
+
+    private Search(Area area, Circle centre, List<String> layers, int limit, boolean sorted, boolean values) {
+        this.area = area;
+        this.centre = centre;
+        this.layers = layers;
+        this.limit = limit;
+        this.sorted = sorted;
+        this.values = values;
     }
 
     /** Everything within the radius, rim included. */
     public static Search circle(double lat, double lon, double radiusMeters) {
-        Checks.position(lat, lon);
-        return new Search(lat, lon, radiusMeters, null);
+        try {
+            Circle circle = new Circle(lat, lon, radiusMeters);
+            return new Search(circle, circle, List.of(), 0, false, true);
+        } catch (IllegalArgumentException e) {
+            throw Checks.invalid(e);
+        }
     }
 
     /** Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle. */
     public static Search box(double south, double west, double north, double east) {
-        return new Search(0, 0, 0, new Edges(south, west, north, east));
+        try {
+            Box box = new Box(south, west, north, east);
+            double lon = west + box.width() / 2;
+            Circle middle = new Circle((south + north) / 2, lon > 180 ? lon - 360 : lon, 0);
+            return new Search(box, middle, List.of(), 0, false, true);
+        } catch (IllegalArgumentException e) {
+            throw Checks.invalid(e);
+        }
     }
 
     /** Only these layers; none means all. */
@@ -43,25 +59,47 @@ public final class Search {
     }
 
     public Search layers(Collection<String> layers) {
-        this.layers = List.copyOf(layers);
-        return this;
+        List<String> distinct = List.copyOf(layers.size() > 1 ? new LinkedHashSet<>(layers) : layers);
+        if (distinct.size() > MAX_LAYERS) {
+            throw new MeanderException(ErrorCode.TOO_LARGE, "a search can name at most " + MAX_LAYERS + " layers");
+        }
+        distinct.forEach(Checks::layer);
+        return new Search(area, centre, distinct, limit, sorted, values);
     }
 
-    /** Only the nearest {@code limit}, sorted. */
+    /** Only the nearest {@code limit} in the circle, sorted. */
     public Search nearest(int limit) {
-        this.limit = limit;
-        return this;
+        if (limit < 1) {
+            throw Checks.invalid("limit must be at least 1, not " + limit);
+        }
+        if (area instanceof Box) {
+            throw Checks.invalid("a limit needs a circle, not a box");
+        }
+        return new Search(area, centre, layers, limit, true, values);
     }
 
-    /** Nearest first; ties by layer, then id. */
+    /** Nearest first; ties by layer, then id, both in the order of their UTF-8 bytes. */
     public Search sorted() {
-        sorted = true;
-        return this;
+        return new Search(area, centre, layers, limit, true, values);
     }
 
     /** Every value in the answer is empty. */
     public Search withoutValues() {
-        values = false;
-        return this;
+        return new Search(area, centre, layers, limit, sorted, false);
+    }
+
+    /** Everything in a circle about the same centre. */
+    Search everythingWithin(double radiusMeters) {
+        Circle circle = centre.withRadius(radiusMeters);
+        return new Search(circle, circle, layers, 0, sorted, values);
+    }
+
+    boolean wants(String layer) {
+        return layers.isEmpty() || layers.contains(layer);
+    }
+
+    @Override
+    public String toString() {
+        return (limit > 0 ? "nearest " + limit + " in " : "") + area + (layers.isEmpty() ? "" : " of " + layers);
     }
 }

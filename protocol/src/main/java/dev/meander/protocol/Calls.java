@@ -3,7 +3,6 @@ package dev.meander.protocol;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Requests and their replies, over one link per address. Every call gets exactly one reply, later, on the loop: the
- * server's, or a failure that is {@code NOT_SENT} or {@code IN_DOUBT}.
+ * server's, or a failure that is {@code NOT_SENT} or {@code IN_DOUBT} and has no call number.
  */
 public final class Calls {
     private static final long SWEEP_NANOS = 20_000_000;
@@ -21,7 +20,7 @@ public final class Calls {
 
     private final Loop loop;
     private final Network network;
-    private final Map<String, Connection> connections = new HashMap<>();
+    private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private long lastCall;
     private long cluster;
@@ -66,6 +65,11 @@ public final class Calls {
         if (connection != null) {
             connection.link.close();
         }
+    }
+
+    /** Closes every link. */
+    public void close() {
+        connections.values().forEach(connection -> connection.link.close());
     }
 
     private Connection connection(String address) {

@@ -1,0 +1,55 @@
+package dev.meander.client;
+
+import dev.meander.client.routing.Peers;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import java.util.function.Consumer;
+
+/** A request to the control range, through any server. All of them are safe to repeat. */
+final class ControlCall extends Operation {
+    private static final long ATTEMPT_NANOS = 4_000_000_000L;
+
+    private final ControlRequest request;
+    private final Consumer<ControlReply> onReply;
+    private final long startNanos;
+
+    ControlCall(Scope scope, ControlRequest request, Consumer<ControlReply> onReply) {
+        super(scope);
+        this.request = request;
+        this.onReply = onReply;
+        this.startNanos = cluster.loop.nanos();
+    }
+
+    @Override
+    void advance() {
+        String address = cluster.feed.source();
+        long timeout = Math.min(ATTEMPT_NANOS, nanosLeft());
+        cluster.calls.call(
+                address, Message.newBuilder().setControl(request), timeout, reply -> replied(address, reply));
+    }
+
+    private void replied(String address, Message reply) {
+        if (hasEnded()) {
+            return;
+        }
+        if (reply.hasControlReply()) {
+            onReply.accept(reply.getControlReply());
+            return;
+        }
+        Failure failure = reply.getFailure();
+        MeanderException error = MeanderException.of(failure);
+        boolean lost = Peers.isLost(reply);
+        boolean unreachable = lost && cluster.map.position() == 0 && cluster.loop.nanos() - startNanos > ATTEMPT_NANOS;
+        if (error.code() != ErrorCode.UNAVAILABLE || nanosLeft() <= 0 || unreachable) {
+            fail(
+                    lost
+                            ? MeanderException.onLoop(error.code(), "cannot reach the cluster: " + failure.getMessage())
+                            : error);
+            return;
+        }
+        cluster.feed.leave(address);
+        wakeBy(Math.min(backOff(), cluster.loop.nanos() + nanosLeft() / 2));
+    }
+}

@@ -1,0 +1,149 @@
+package dev.meander.client;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Place;
+import dev.meander.wire.WireItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Walks the homes in key order, and reads each item that they list. A name has one home key, so the walk meets it once
+ * however it moves, and unlike a search it may take any length of time.
+ */
+final class Export {
+    /** Pages of homes whose items are being read at once. */
+    private static final int MAX_FETCHES = 4;
+
+    private static final int MAX_GETS = 16;
+
+    private final Scope scope;
+    private final Set<String> layers;
+    private final PageQueue<List<Item>> pages;
+    private final List<Fetch> fetches = new ArrayList<>();
+    /** Items that were no longer where their home had said. */
+    private final ArrayDeque<ItemName> moved = new ArrayDeque<>();
+
+    private Key from = Key.FIRST_HOME;
+    private boolean locating;
+    private int gets;
+
+    Export(Scope scope, Set<String> layers, PageQueue<List<Item>> pages) {
+        this.scope = scope;
+        this.layers = layers;
+        this.pages = pages;
+    }
+
+    void start() {
+        pages.onRoom(() -> {
+            List.copyOf(fetches).forEach(Fetch::resume);
+            advance();
+        });
+        advance();
+    }
+
+    private void advance() {
+        while (!scope.hasEnded() && !moved.isEmpty() && gets < MAX_GETS && pages.room() > 0) {
+            gets++;
+            new Get(scope, moved.remove(), item -> {
+                        gets--;
+                        item.ifPresent(found -> pages.add(List.of(found)));
+                        advance();
+                    })
+                    .resume();
+        }
+        if (scope.hasEnded() || locating || !moved.isEmpty()) {
+            return;
+        }
+        if (!from.isBefore(Key.CONTROL)) {
+            if (fetches.isEmpty() && gets == 0) {
+                pages.finish(List.of());
+            }
+        } else if (fetches.size() < MAX_FETCHES && pages.room() > 0) {
+            locating = true;
+            LocateRequest request =
+                    LocateRequest.newBuilder().setFrom(Wire.of(from)).build();
+            new Locate(scope, from, request, this::located).resume();
+        }
+    }
+
+    private void located(LocateReply reply) {
+        Key next = Wire.key(reply.getNext());
+        if (!from.isBefore(next)) {
+            scope.fail(MeanderException.onLoop(ErrorCode.UNAVAILABLE, "a home's page does not say where it ends"));
+            return;
+        }
+        from = next;
+        Set<ItemName> arriving = new HashSet<>();
+        List<Item> items = new ArrayList<>();
+        for (WireItem item : reply.getArrivingList()) {
+            ItemName name = ItemName.of(item.getName());
+            if (isWanted(name) && arriving.add(name)) {
+                items.add(Get.item(name, item));
+            }
+        }
+        Fetch fetch = new PageFetch();
+        for (Place place : reply.getPlacesList()) {
+            ItemName name = ItemName.of(place.getName());
+            if (isWanted(name) && !arriving.contains(name)) {
+                fetch.want(name, place);
+            }
+        }
+        if (!items.isEmpty()) {
+            pages.add(items);
+        }
+        fetches.add(fetch);
+        locating = false;
+        fetch.resume();
+        advance();
+    }
+
+    private boolean isWanted(ItemName name) {
+        return layers.isEmpty() || layers.contains(name.layer());
+    }
+
+    private final class PageFetch extends Fetch {
+        private List<Item> items = new ArrayList<>();
+
+        PageFetch() {
+            super(Export.this.scope, new Trace());
+        }
+
+        @Override
+        boolean settle(Want want, Fetched fetched) {
+            if (Get.isThere(want, fetched)) {
+                items.add(Get.item(want.name, fetched.getItem()));
+            } else {
+                moved.add(want.name);
+            }
+            return true;
+        }
+
+        @Override
+        void replyDone() {
+            if (!items.isEmpty()) {
+                List<Item> page = items;
+                items = new ArrayList<>();
+                pages.add(page);
+            }
+        }
+
+        @Override
+        boolean isPaused() {
+            return pages.room() <= 0;
+        }
+
+        @Override
+        void finished() {
+            fetches.remove(this);
+            Export.this.advance();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package dev.meander.client;
+
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.WireItem;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks an item's home where it is, and reads it there; starts again if it has moved on meanwhile. */
+final class Get extends Operation {
+    private final ItemName name;
+    private final Consumer<Optional<Item>> onItem;
+    private boolean missedOnce;
+
+    Get(Scope scope, ItemName name, Consumer<Optional<Item>> onItem) {
+        super(scope);
+        this.name = name;
+        this.onItem = onItem;
+    }
+
+    static Item item(ItemName name, WireItem item) {
+        return new Item(
+                name.layer(),
+                name.id(),
+                item.getLat(),
+                item.getLon(),
+                item.getValue().toByteArray(),
+                item.getVersion());
+    }
+
+    /** Whether the key still holds what its home spoke of, or something newer. */
+    static boolean isThere(Fetch.Want want, Fetched fetched) {
+        return fetched.hasItem() && fetched.getItem().getVersion() >= want.place.getVersion();
+    }
+
+    @Override
+    void advance() {
+        if (nanosLeft() <= 0) {
+            fail(MeanderException.onLoop(ErrorCode.UNAVAILABLE, name + " was never where its home said it was"));
+            return;
+        }
+        LocateRequest request =
+                LocateRequest.newBuilder().setName(name.toWire()).build();
+        new Locate(scope, name.homeKey(), request, this::located).resume();
+    }
+
+    private void located(LocateReply reply) {
+        if (reply.getArrivingCount() > 0) {
+            onItem.accept(Optional.of(item(name, reply.getArriving(0))));
+        } else if (reply.getPlacesCount() == 0) {
+            onItem.accept(Optional.empty());
+        } else {
+            Fetch fetch = new Fetch(scope, new Trace()) {
+                private @Nullable WireItem found;
+
+                @Override
+                boolean settle(Want want, Fetched fetched) {
+                    found = isThere(want, fetched) ? fetched.getItem() : null;
+                    return true;
+                }
+
+                @Override
+                void finished() {
+                    fetched(found);
+                }
+            };
+            fetch.want(name, reply.getPlaces(0));
+            fetch.resume();
+        }
+    }
+
+    private void fetched(@Nullable WireItem found) {
+        if (found != null) {
+            onItem.accept(Optional.of(item(name, found)));
+        } else if (missedOnce) {
+            wakeBy(backOff());
+        } else {
+            missedOnce = true;
+            resume();
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package dev.meander.client;
+
+import dev.meander.client.routing.Peer;
+import dev.meander.client.routing.Peers;
+import dev.meander.client.routing.Replicas.Routed;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that any replica can serve. It holds the rules that queries and fetches share: when to hedge, whom not to ask
+ * again just yet, and when to give up. The subclass knows what work is still open.
+ */
+abstract class GroundRead<W extends Routed> extends Operation {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long ATTEMPT_NANOS = 3_000_000_000L;
+    /** Past either of these, asking another replica is no longer a hedge, and needs no budget. */
+    private static final long FAILOVER_SILENCE_NANOS = 200_000_000;
+
+    private static final long FAILOVER_AGE_NANOS = 1_000_000_000;
+    private static final long EXCLUSION_NANOS = 200_000_000;
+    private static final long BULK_HEDGE_NANOS = 25_000_000;
+
+    /** One request in flight. */
+    final class Ask {
+        final Peer peer;
+        final List<W> work;
+        final long sentNanos;
+        /** Its work is open again for others, though its reply is still welcome. */
+        boolean overdue;
+
+        private long reviewNanos;
+        private boolean timed;
+
+        private Ask(Peer peer, List<W> work, long sentNanos) {
+            this.peer = peer;
+            this.work = work;
+            this.sentNanos = sentNanos;
+        }
+    }
+
+    final Trace trace;
+    final List<Ask> asks = new ArrayList<>(2);
+    private final List<Peer> excluded = new ArrayList<>(0);
+    private long readmitNanos = NEVER;
+    private boolean backingOff;
+    private boolean overloaded;
+    private boolean paused;
+    private String lastRefusal = "";
+    private @Nullable Route lastRoute;
+
+    GroundRead(Scope scope, Trace trace) {
+        super(scope);
+        this.trace = trace;
+    }
+
+    /** Asks for the open work that no timely ask covers, or ends the read if none is left. */
+    abstract void proceed();
+
+    /** Takes any reply but a failure. */
+    abstract void received(Ask ask, Message reply);
+
+    /** Whether so much has been done that an overloaded server is worth waiting for. */
+    abstract boolean isBulk();
+
+    /** Whether the caller has no room for more rows, so that time does not count. */
+    abstract boolean isPaused();
+
+    @Override
+    final void advance() {
+        long now = cluster.loop.nanos();
+        if (paused) {
+            progressed();
+        }
+        if (now >= readmitNanos) {
+            excluded.clear();
+            readmitNanos = NEVER;
+            backingOff = false;
+        }
+        for (int i = 0; i < asks.size(); i++) {
+            review(asks.get(i), now);
+        }
+        proceed();
+        if (hasEnded()) {
+            return;
+        }
+        paused = asks.isEmpty() && isPaused();
+        if (paused) {
+            return;
+        }
+        if (nanosLeft() <= 0) {
+            giveUp(asks.isEmpty() ? lastRoute : asks.get(0).work.get(0).route());
+            return;
+        }
+        long wake = Math.min(readmitNanos, now + Math.min(nanosLeft(), FAILOVER_AGE_NANOS));
+        for (int i = 0; i < asks.size(); i++) {
+            wake = Math.min(wake, asks.get(i).reviewNanos);
+        }
+        wakeBy(wake);
+    }
+
+    final boolean isUsable(Peer peer) {
+        if (!excluded.isEmpty() && excluded.contains(peer)) {
+            return false;
+        }
+        for (int i = 0; i < asks.size(); i++) {
+            if (asks.get(i).overdue && asks.get(i).peer == peer) {
+                return false;
+            }
+        }
+        return asks.isEmpty() || !peer.isDown(cluster.loop.nanos()) || !awaitsLiveServer();
+    }
+
+    final void ask(Peer peer, List<W> work, Message.Builder request, boolean small) {
+        boolean hedge = false;
+        for (int i = 0; i < asks.size(); i++) {
+            hedge |= asks.get(i).overdue;
+        }
+        if (!hedge) {
+            cluster.hedges.earn();
+            cluster.overloadRetries.earn();
+        }
+        trace.asked(peer, hedge);
+        Ask ask = new Ask(peer, work, cluster.loop.nanos());
+        long delay = cluster.hedgeDelay.nanos();
+        ask.timed = small;
+        ask.reviewNanos = ask.sentNanos + (small ? delay : Math.max(BULK_HEDGE_NANOS, 4 * delay));
+        asks.add(ask);
+        cluster.peers.read(peer, request, ATTEMPT_NANOS, small, reply -> replied(ask, reply));
+    }
+
+    /** The server did not do all that it was asked, so others come first for a while. */
+    final void refusedBy(Peer peer, List<RangeHint> hints) {
+        exclude(peer);
+        cluster.misrouted(hints);
+    }
+
+    /** No replica of this route can be asked now; null stands for a key that has no route. */
+    final void stranded(@Nullable Route route) {
+        lastRoute = route;
+        boolean hopeless = !awaitsLiveServer() && (overloaded ? !isBulk() : cluster.isHopeless(route));
+        if (hopeless) {
+            giveUp(route);
+        } else if (!backingOff) {
+            backingOff = true;
+            readmitNanos = backOff();
+        }
+    }
+
+    final void noteRefusal(String reason) {
+        lastRefusal = reason;
+    }
+
+    private boolean awaitsLiveServer() {
+        long now = cluster.loop.nanos();
+        return asks.stream().anyMatch(ask -> ask.overdue && !ask.peer.isDown(now));
+    }
+
+    private void review(Ask ask, long now) {
+        if (now < ask.reviewNanos) {
+            return;
+        }
+        long age = now - ask.sentNanos;
+        if (ask.timed) {
+            ask.timed = false;
+            cluster.hedgeDelay.observe(true);
+        }
+        ask.overdue = ask.overdue
+                || ask.peer.isDown(now)
+                || ask.peer.silenceNanos(now) > FAILOVER_SILENCE_NANOS
+                || age > FAILOVER_AGE_NANOS
+                || (options.hedging() && cluster.hedges.spend());
+        ask.reviewNanos = ask.overdue ? NEVER : now + Math.min(age, FAILOVER_SILENCE_NANOS / 2);
+    }
+
+    private void replied(Ask ask, Message reply) {
+        if (ask.timed && !reply.hasFailure()) {
+            cluster.hedgeDelay.observe(cluster.loop.nanos() > ask.reviewNanos);
+        }
+        if (hasEnded() || !asks.remove(ask)) {
+            return;
+        }
+        if (reply.hasFailure()) {
+            failed(ask, reply);
+        } else {
+            overloaded = false;
+            received(ask, reply);
+        }
+        resume();
+    }
+
+    private void failed(Ask ask, Message reply) {
+        Failure failure = reply.getFailure();
+        lastRoute = ask.work.get(0).route();
+        if (!Peers.isLost(reply)) {
+            lastRefusal = failure.getMessage();
+        }
+        switch (failure.getCode()) {
+            case INVALID, TOO_LARGE, UNAUTHORIZED -> fail(MeanderException.of(failure));
+            case OVERLOADED -> {
+                ask.peer.reportLoad(100);
+                exclude(ask.peer);
+                boolean covered = ask.overdue || awaitsLiveServer() || isBulk();
+                if (!covered && (overloaded || !cluster.overloadRetries.spend())) {
+                    fail(MeanderException.of(failure));
+                }
+                overloaded = true;
+            }
+            default -> refusedBy(ask.peer, failure.getHintsList());
+        }
+    }
+
+    private void exclude(Peer peer) {
+        excluded.add(peer);
+        readmitNanos = Math.min(readmitNanos, cluster.loop.nanos() + EXCLUSION_NANOS);
+    }
+
+    private void giveUp(@Nullable Route route) {
+        fail(
+                overloaded
+                        ? MeanderException.onLoop(ErrorCode.OVERLOADED, lastRefusal)
+                        : MeanderException.of(cluster.unavailable(route, lastRefusal)));
+    }
+}

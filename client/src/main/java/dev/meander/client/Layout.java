@@ -1,0 +1,31 @@
+package dev.meander.client;
+
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.LayoutRequest;
+import java.util.List;
+
+/** Describes a bulk import to the cluster. */
+final class Layout {
+    private static final int MAX_SAMPLE = 200_000;
+
+    private Layout() {}
+
+    static LayoutRequest request(List<Write> sample, long items, long bytes) {
+        if (items < 0 || bytes < 0) {
+            throw Checks.invalid("the numbers of items and bytes must not be negative");
+        }
+        LayoutRequest.Builder request =
+                LayoutRequest.newBuilder().setItems(items).setBytes(bytes);
+        int count = Math.min(MAX_SAMPLE, sample.size());
+        for (int i = 0; i < count; i++) {
+            Write write = sample.get((int) ((long) i * sample.size() / count));
+            if (!write.delete) {
+                Key key = write.name.groundKey(Geo.cell(write.lat, write.lon));
+                request.addSample(Wire.of(key));
+            }
+        }
+        return request.build();
+    }
+}

@@ -1,0 +1,90 @@
+package dev.meander.client;
+
+import dev.meander.client.routing.LeaderSearch;
+import dev.meander.client.routing.Peer;
+import dev.meander.client.routing.Peers;
+import dev.meander.geo.Key;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.wire.Failure;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One question to the leader of a home. */
+final class Locate extends Operation {
+    private static final long ATTEMPT_NANOS = 3_000_000_000L;
+    private static final long WATCH_NANOS = 100_000_000;
+
+    private final Key key;
+    private final LocateRequest request;
+    private final Consumer<LocateReply> onReply;
+    private final LeaderSearch search;
+    private @Nullable Peer asked;
+    private String lastRefusal = "";
+
+    Locate(Scope scope, Key key, LocateRequest request, Consumer<LocateReply> onReply) {
+        super(scope);
+        this.key = key;
+        this.request = request;
+        this.onReply = onReply;
+        this.search = new LeaderSearch(cluster.peers);
+    }
+
+    @Override
+    void advance() {
+        long now = cluster.loop.nanos();
+        Route route = cluster.map.route(key);
+        if (nanosLeft() <= 0) {
+            giveUp(route);
+            return;
+        }
+        if (asked != null && !asked.isDown(now)) {
+            cluster.peers.watch(asked);
+            wakeBy(now + WATCH_NANOS);
+            return;
+        }
+        Peer peer = route == null ? null : search.next(route, now);
+        asked = peer;
+        if (route != null && peer != null) {
+            Message.Builder message = Message.newBuilder().setLocate(request);
+            cluster.peers.call(peer, message, ATTEMPT_NANOS, reply -> replied(peer, route, reply));
+            wakeBy(now + WATCH_NANOS);
+        } else if (cluster.isHopeless(route)) {
+            giveUp(route);
+        } else {
+            search.restart();
+            wakeBy(backOff());
+        }
+    }
+
+    private void replied(Peer peer, Route route, Message reply) {
+        if (hasEnded()) {
+            return;
+        }
+        if (reply.hasLocateReply()) {
+            end();
+            cluster.outages.served(key);
+            onReply.accept(reply.getLocateReply());
+            return;
+        }
+        Failure failure = reply.getFailure();
+        switch (failure.getCode()) {
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED -> fail(MeanderException.of(failure));
+            default -> {
+                lastRefusal = Peers.isLost(reply) ? lastRefusal : failure.getMessage();
+                search.refusedBy(peer, route);
+                cluster.misrouted(failure.getHintsList());
+                if (peer.equals(asked)) {
+                    asked = null;
+                    resume();
+                }
+            }
+        }
+    }
+
+    private void giveUp(@Nullable Route route) {
+        fail(MeanderException.of(cluster.unavailable(route, lastRefusal)));
+    }
+}

@@ -1,0 +1,94 @@
+package dev.meander.client;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.client.routing.LeaderSearch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A write from when it is submitted until it has an outcome. */
+final class PendingWrite {
+    private static final int OVERHEAD_BYTES = 64;
+
+    /** Takes the outcomes of one call's writes. */
+    interface Caller {
+        void done(int index, Outcome outcome);
+
+        /** Whether an overloaded server should slow these writes down rather than fail them. */
+        boolean isBulk();
+    }
+
+    final Write write;
+    final Caller caller;
+    final int index;
+    long deadlineNanos;
+    /** 0 until it is first sent. */
+    long stamp;
+    /** Some attempt may take effect, so the write can no longer be refused. */
+    boolean inDoubt;
+
+    /** Its last attempt was refused as overloaded. */
+    boolean overloaded;
+
+    boolean done;
+    /** The last thing that a server said against it. */
+    String refusal = "";
+    /** Set once a server has called it unavailable: it then tries each replica by itself. */
+    @Nullable
+    LeaderSearch tour;
+    /** Earlier puts of the same name that this one stands for, oldest first. */
+    List<PendingWrite> superseded = List.of();
+
+    PendingWrite(Write write, Caller caller, int index, long deadlineNanos) {
+        this.write = write;
+        this.caller = caller;
+        this.index = index;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    int bytes() {
+        return OVERHEAD_BYTES + write.name.bytes().length + write.value.length;
+    }
+
+    /** Two plain puts in a row need only the second to be sent. */
+    boolean supersedes(PendingWrite earlier) {
+        return isPlainPut() && earlier.isPlainPut();
+    }
+
+    void absorb(PendingWrite earlier) {
+        superseded = earlier.superseded.isEmpty() ? new ArrayList<>() : earlier.superseded;
+        superseded.add(earlier);
+        deadlineNanos = earlier.deadlineNanos;
+        earlier.superseded = List.of();
+    }
+
+    dev.meander.wire.Write toWire(long client) {
+        return dev.meander.wire.Write.newBuilder()
+                .setName(write.name.toWire())
+                .setDelete(write.delete)
+                .setLat(write.lat)
+                .setLon(write.lon)
+                .setValue(UnsafeByteOperations.unsafeWrap(write.value))
+                .setClient(client)
+                .setStamp(stamp)
+                .setIfAbsent(write.condition == Write.Condition.ABSENT)
+                .setIfPresent(write.condition == Write.Condition.PRESENT)
+                .setIfVersion(write.version)
+                .build();
+    }
+
+    /** A superseded put gets a version just below the stored one, so that a condition on it fails, as it should. */
+    void report(Outcome outcome) {
+        boolean existed = outcome.existed();
+        for (PendingWrite earlier : superseded) {
+            earlier.caller.done(
+                    earlier.index, outcome.saved() ? new Outcome(outcome.version() - 1, existed, null) : outcome);
+            existed = outcome.saved();
+        }
+        caller.done(index, existed == outcome.existed() ? outcome : new Outcome(outcome.version(), true, null));
+    }
+
+    private boolean isPlainPut() {
+        return !write.delete && write.condition == Write.Condition.NONE;
+    }
+}

@@ -1,0 +1,287 @@
+package dev.meander.client;
+
+import dev.meander.client.OpenGround.Division;
+import dev.meander.client.OpenGround.Piece;
+import dev.meander.client.routing.Peer;
+import dev.meander.client.routing.Replicas.Plan;
+import dev.meander.client.routing.Replicas.Share;
+import dev.meander.geo.Area;
+import dev.meander.geo.Box;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.LayerRows;
+import dev.meander.wire.Message;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
+import dev.meander.wire.WireBox;
+import dev.meander.wire.WireSpan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an area: asks servers until the spans that they have answered tile it, then chases the items that slipped
+ * between the replies. Which replies may be merged is decided by {@link NoteWindow}.
+ */
+class Query extends GroundRead<Piece> {
+    /** Bounds the replies that one query can have on their way. */
+    static final int MAX_ASKS = 32;
+
+    static final int MAX_PIECES = 512;
+    /** Enough pages in flight to keep the client busy; more would only delay the small replies queued behind them. */
+    private static final int MAX_PAGE_ASKS = 4;
+
+    final Search search;
+    final OpenGround ground;
+    private final Results results;
+    private final NoteWindow window;
+    private final Runnable onEnd;
+    private Area narrowedTo;
+    private @Nullable Chase chase;
+    private boolean paging;
+    private boolean asked;
+
+    Query(Scope scope, Trace trace, Search search, Results results, Runnable onEnd) {
+        super(scope, trace);
+        this.search = search;
+        this.results = results;
+        this.onEnd = onEnd;
+        this.narrowedTo = results.area();
+        this.ground = new OpenGround(narrowedTo);
+        this.window = new NoteWindow(cluster.loop, cluster.hedgeDelay);
+    }
+
+    @Override
+    final void proceed() {
+        if (!ground.isEmpty()) {
+            if (asks.isEmpty()) {
+                window.restartIfUnused();
+            }
+            askForOpenGround();
+        }
+        if (ground.isEmpty() && !hasEnded()) {
+            end();
+            if (chase == null) {
+                onEnd.run();
+            } else {
+                chase.run(window.beganNanos(), onEnd);
+            }
+        }
+    }
+
+    void askForOpenGround() {
+        int timely = 0;
+        for (int i = 0; i < asks.size(); i++) {
+            timely += asks.get(i).overdue ? 0 : 1;
+        }
+        int slots = Math.min(results.room(), paging ? MAX_PAGE_ASKS : MAX_ASKS) - timely;
+        // Planning a wide search costs as much for one free slot as for many.
+        if (slots <= 0 || (!paging && timely > MAX_ASKS / 2 && results.room() > MAX_ASKS)) {
+            return;
+        }
+        if (paging) {
+            askForPages(slots);
+        } else if (!askOneServer()) {
+            askFewest(divide(unclaimed(), MAX_PIECES), slots, true);
+        }
+    }
+
+    /** The usual case. It skips the exact test of each range: a server that holds them all holds one that matters. */
+    private boolean askOneServer() {
+        if (asked) {
+            return false;
+        }
+        Division division = ground.divide(ground.spans(), cluster.map, span -> true, 8);
+        if (!division.whole()) {
+            return false;
+        }
+        Plan<Piece> plan = cluster.replicas.plan(division.pieces(), this::isUsable, List.of());
+        if (plan.shares().size() != 1 || !plan.stranded().isEmpty()) {
+            return false;
+        }
+        send(plan.shares().get(0).peer(), division.pieces(), false, true);
+        return true;
+    }
+
+    final void askFewest(Division division, int slots, boolean withSpans) {
+        Plan<Piece> plan = cluster.replicas.plan(division.pieces(), this::isUsable, trace.servers());
+        if (!plan.stranded().isEmpty()) {
+            stranded(plan.stranded().get(0).route());
+        } else if (division.unmapped()) {
+            stranded(null);
+        }
+        boolean sole = plan.shares().size() == 1 && asks.stream().allMatch(ask -> ask.overdue);
+        for (int i = 0; i < Math.min(slots, plan.shares().size()) && !hasEnded(); i++) {
+            Share<Piece> share = plan.shares().get(i);
+            send(share.peer(), share.work(), withSpans, sole);
+        }
+    }
+
+    /** A span's next page cannot be asked for before its last has come, so each span gets a request of its own. */
+    private void askForPages(int slots) {
+        Division division = divide(unclaimed(), slots);
+        if (division.unmapped()) {
+            stranded(null);
+        }
+        int left = slots;
+        for (Piece piece : division.pieces()) {
+            for (int i = 0; i < piece.spans().size() && left > 0 && !hasEnded(); i++) {
+                Peer peer = cluster.replicas.best(piece.route(), List.of(), this::isUsable, trace.servers());
+                if (peer == null) {
+                    stranded(piece.route());
+                    break;
+                }
+                send(
+                        peer,
+                        List.of(new Piece(piece.route(), List.of(piece.spans().get(i)))),
+                        true,
+                        false);
+                left--;
+            }
+        }
+    }
+
+    final Division divide(List<Span> spans, int maxPieces) {
+        return ground.divide(spans, cluster.map, results.area()::meets, maxPieces);
+    }
+
+    /** The open ground that no timely ask covers. */
+    final List<Span> unclaimed() {
+        SpanSet free = new SpanSet(ground.spans());
+        for (Ask ask : asks) {
+            if (!ask.overdue) {
+                ask.work.forEach(piece -> piece.spans().forEach(free::remove));
+            }
+        }
+        return free.spans();
+    }
+
+    /** {@code sole}: no other timely ask is, or is about to be, in flight. */
+    final void send(Peer peer, List<Piece> pieces, boolean withSpans, boolean sole) {
+        asked = true;
+        QueryRequest.Builder request = request().setWindowMicros(window.microsToAsk(sole));
+        SpanSet spans = new SpanSet();
+        for (Piece piece : pieces) {
+            trace.visited(piece.route());
+            if (withSpans) {
+                piece.spans().forEach(spans::add);
+            }
+        }
+        spans.spans().forEach(span -> request.addSpans(Wire.of(span)));
+        ask(peer, pieces, Message.newBuilder().setQuery(request), !paging);
+    }
+
+    QueryRequest.Builder request() {
+        QueryRequest.Builder request = QueryRequest.newBuilder()
+                .addAllLayers(search.layers)
+                .setWithoutValues(!search.values)
+                .setPageBytes(options.pageBytes());
+        if (results.area() instanceof Box box) {
+            return request.setBox(WireBox.newBuilder()
+                    .setSouth(box.south())
+                    .setWest(box.west())
+                    .setNorth(box.north())
+                    .setEast(box.east()));
+        }
+        Circle circle = (Circle) results.area();
+        return request.setLat(circle.lat()).setLon(circle.lon()).setRadiusM(circle.radiusMeters());
+    }
+
+    @Override
+    void received(Ask ask, Message message) {
+        QueryReply reply = message.getQueryReply();
+        ask.peer.reportLoad(reply.getLoad());
+        List<Span> answered = new ArrayList<>(reply.getAnsweredCount());
+        boolean useful = false;
+        for (WireSpan wire : reply.getAnsweredList()) {
+            Span span = Wire.span(wire);
+            answered.add(span);
+            cluster.outages.served(span);
+            useful = useful || ground.overlaps(span);
+        }
+        boolean pageFull = reply.getPageFull() && search.limit == 0;
+        if (useful && !take(ask, reply, answered)) {
+            if (window.keepsMissing()) {
+                noteRefusal("its replies do not reach back to the start of the search");
+                refusedBy(ask.peer, reply.getHintsList());
+            }
+            return;
+        }
+        paging |= pageFull;
+        if (!(pageFull && useful) && !ground.isEmpty() && leftOpen(ask)) {
+            refusedBy(ask.peer, reply.getHintsList());
+        } else {
+            reply.getHintsList().forEach(cluster.map::learn);
+        }
+    }
+
+    /** False if the reply had to be thrown away. */
+    private boolean take(Ask ask, QueryReply reply, List<Span> answered) {
+        boolean first = window.isUnused();
+        NoteWindow.Verdict verdict = window.judge(reply.getWindowMicros(), ask.sentNanos);
+        if (verdict == NoteWindow.Verdict.TOO_SHORT) {
+            return false;
+        }
+        if (verdict != NoteWindow.Verdict.MERGE) {
+            asks.clear();
+        }
+        List<Chunk> chunks = new ArrayList<>(reply.getLayersCount());
+        for (LayerRows layer : reply.getLayersList()) {
+            if (layer.getCount() > 0) {
+                chunks.add(Chunk.of(layer));
+            }
+        }
+        answered.forEach(ground::close);
+        if (!merge(chunks, reply.getMayRepeat(), first, verdict == NoteWindow.Verdict.ONLY_IF_WHOLE)) {
+            window.startOver();
+            narrowedTo = results.area();
+            ground.reopen(narrowedTo);
+            return false;
+        }
+        progressed();
+        if (reply.getNotesCount() > 0 && !(first && ground.isEmpty())) {
+            if (chase == null) {
+                chase = new Chase(scope, trace, search, results);
+            }
+            chase.note(reply.getNotesList());
+        }
+        return true;
+    }
+
+    /** False, with the results left empty, if the rows had to complete the search and do not. */
+    boolean merge(List<Chunk> chunks, boolean mayRepeat, boolean first, boolean onlyIfWhole) {
+        boolean whole = ground.closeMisses(results.area());
+        if (onlyIfWhole && !whole) {
+            return false;
+        }
+        results.add(chunks, mayRepeat, first && whole);
+        narrow();
+        return true;
+    }
+
+    /** Closes the ground that the results no longer need. */
+    final void narrow() {
+        if (!ground.isEmpty()
+                && (!results.area().equals(narrowedTo) || results.end().isBefore(Key.FIRST_HOME))) {
+            narrowedTo = results.area();
+            ground.narrow(narrowedTo, results.end());
+        }
+    }
+
+    private boolean leftOpen(Ask ask) {
+        return ask.work.stream().flatMap(piece -> piece.spans().stream()).anyMatch(ground::overlaps);
+    }
+
+    @Override
+    final boolean isBulk() {
+        return paging;
+    }
+
+    @Override
+    final boolean isPaused() {
+        return results.room() <= 0;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.meander.client;
+
+import dev.meander.geo.Circle;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One item of a chunk with its distance, for sorting. */
+final class Row {
+    /** How an answer is listed. */
+    static final Comparator<Row> LISTING = (a, b) ->
+            a.distanceMeters != b.distanceMeters ? Double.compare(a.distanceMeters, b.distanceMeters) : byName(a, b);
+
+    /** How a limit cuts: as the servers cut, who read a pile in the order of its keys. */
+    static final Comparator<Row> CUTTING = (a, b) -> {
+        if (a.distanceMeters != b.distanceMeters) {
+            return Double.compare(a.distanceMeters, b.distanceMeters);
+        }
+        int byKey = a.key().compareTo(b.key());
+        return byKey != 0 ? byKey : byName(a, b);
+    };
+
+    final Chunk chunk;
+    final int at;
+    final double distanceMeters;
+    private @Nullable ItemName name;
+    private @Nullable Key key;
+
+    private Row(Chunk chunk, int at, double distanceMeters) {
+        this.chunk = chunk;
+        this.at = at;
+        this.distanceMeters = distanceMeters;
+    }
+
+    static void addAll(Chunk chunk, Circle centre, List<Row> into) {
+        for (int at = chunk.start; at < chunk.end; at += Rows.size(chunk.rows, at)) {
+            into.add(new Row(chunk, at, centre.distanceMeters(Rows.lat(chunk.rows, at), Rows.lon(chunk.rows, at))));
+        }
+    }
+
+    ItemName name() {
+        if (name == null) {
+            name = ItemName.of(chunk.layerBytes(), Arrays.copyOfRange(chunk.rows, idStart(), idEnd()));
+        }
+        return name;
+    }
+
+    Key key() {
+        if (key == null) {
+            key = name().groundKey(Geo.cell(Rows.lat(chunk.rows, at), Rows.lon(chunk.rows, at)));
+        }
+        return key;
+    }
+
+    private int idStart() {
+        return at + Rows.HEADER_BYTES;
+    }
+
+    private int idEnd() {
+        return idStart() + Rows.idBytes(chunk.rows, at);
+    }
+
+    private static int byName(Row a, Row b) {
+        return a.chunk.layer.equals(b.chunk.layer)
+                ? Arrays.compareUnsigned(a.chunk.rows, a.idStart(), a.idEnd(), b.chunk.rows, b.idStart(), b.idEnd())
+                : Arrays.compareUnsigned(a.chunk.layerBytes(), b.chunk.layerBytes());
+    }
+}

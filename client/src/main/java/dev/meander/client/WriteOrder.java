@@ -1,0 +1,83 @@
+package dev.meander.client;
+
+import dev.meander.protocol.ItemName;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Holds every write that has no outcome yet, and releases those of one name one at a time, in order. */
+final class WriteOrder {
+    private static final long MAX_BYTES = 256L << 20;
+
+    /** The writes that wait behind the released one of their name. */
+    private static final class Line {
+        final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>(2);
+    }
+
+    private static final Line NOBODY = new Line();
+
+    private final Map<ItemName, Line> lines = new HashMap<>();
+    private final Consumer<PendingWrite> release;
+    private int count;
+    private long bytes;
+
+    WriteOrder(Consumer<PendingWrite> release) {
+        this.release = release;
+    }
+
+    boolean hasRoomFor(int writes, int maxWrites) {
+        return count + (long) writes <= maxWrites && bytes < MAX_BYTES;
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    void add(PendingWrite pending) {
+        count++;
+        bytes += pending.bytes();
+        Line line = lines.putIfAbsent(pending.write.name, NOBODY);
+        if (line == null) {
+            release.accept(pending);
+            return;
+        }
+        if (line == NOBODY) {
+            line = new Line();
+            lines.put(pending.write.name, line);
+        }
+        if (!line.waiting.isEmpty() && pending.supersedes(line.waiting.getLast())) {
+            pending.absorb(line.waiting.removeLast());
+        }
+        line.waiting.add(pending);
+    }
+
+    /** Reports the outcome of a released write, unless it has one, and releases the next of its name. */
+    void finish(PendingWrite pending, Outcome outcome) {
+        if (pending.done) {
+            return;
+        }
+        pending.done = true;
+        count -= 1 + pending.superseded.size();
+        bytes -= pending.bytes();
+        for (PendingWrite earlier : pending.superseded) {
+            bytes -= earlier.bytes();
+        }
+        Line line = lines.remove(pending.write.name);
+        if (line != null && !line.waiting.isEmpty()) {
+            lines.put(pending.write.name, line);
+            release.accept(line.waiting.remove());
+        }
+        pending.report(outcome);
+    }
+
+    /** Gives up: the write is refused for this reason, unless an attempt may yet take effect. */
+    void fail(PendingWrite pending, ErrorCode code, String reason) {
+        MeanderException error = pending.inDoubt
+                ? MeanderException.onLoop(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the write of " + pending.write.name + " may or may not happen: " + reason)
+                : MeanderException.onLoop(code, reason);
+        finish(pending, new Outcome(0, false, error));
+    }
+}

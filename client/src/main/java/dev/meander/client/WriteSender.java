@@ -1,0 +1,147 @@
+package dev.meander.client;
+
+import dev.meander.client.routing.Cluster;
+import dev.meander.client.routing.Peer;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.WriteRequest;
+import dev.meander.wire.WriteResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Packs writes into requests, bounds what each server has in flight, and gives every attempt a result. */
+final class WriteSender {
+    private static final int REQUEST_BYTES = 256 << 10;
+    private static final int SERVER_BYTES = 2 << 20;
+    /** A write may wait out an election and a lease, but a reply that was lost must not hold it until its deadline. */
+    private static final long ATTEMPT_NANOS = 4_000_000_000L;
+
+    interface Listener {
+        void attempted(PendingWrite pending, Peer peer, WriteResult result);
+    }
+
+    private static final class Outbox {
+        List<PendingWrite> writes = new ArrayList<>();
+        int bytes;
+        int bytesInFlight;
+    }
+
+    private static final class Request {
+        final Peer peer;
+        final Outbox outbox;
+        final List<PendingWrite> writes;
+        final int bytes;
+
+        Request(Peer peer, Outbox outbox) {
+            this.peer = peer;
+            this.outbox = outbox;
+            this.writes = outbox.writes;
+            this.bytes = outbox.bytes;
+        }
+    }
+
+    private final Cluster cluster;
+    private final Listener listener;
+    private final Map<Peer, Outbox> unsent = new LinkedHashMap<>();
+    private final Map<Peer, Outbox> outboxes = new LinkedHashMap<>();
+    private final Set<Request> inFlight = new LinkedHashSet<>();
+    private long client;
+
+    WriteSender(Cluster cluster, Listener listener) {
+        this.cluster = cluster;
+        this.listener = listener;
+    }
+
+    /** False if the server has too much in flight. What is offered leaves at the next {@link #flush}, or sooner. */
+    boolean offer(Peer peer, PendingWrite pending) {
+        Outbox outbox = outboxes.computeIfAbsent(peer, key -> new Outbox());
+        if (outbox.bytesInFlight >= SERVER_BYTES) {
+            return false;
+        }
+        if (pending.stamp == 0) {
+            pending.stamp = cluster.peers.nextStamp();
+        }
+        if (outbox.writes.isEmpty()) {
+            unsent.put(peer, outbox);
+        }
+        outbox.writes.add(pending);
+        outbox.bytes += pending.bytes();
+        if (outbox.bytes >= REQUEST_BYTES) {
+            unsent.remove(peer);
+            send(peer, outbox);
+        }
+        return true;
+    }
+
+    void flush() {
+        unsent.forEach(this::send);
+        unsent.clear();
+    }
+
+    /** Takes back the writes that wait on a server which has stopped answering, so that they can go to its successor. */
+    void recallFromDead() {
+        long now = cluster.loop.nanos();
+        for (Request request : List.copyOf(inFlight)) {
+            cluster.peers.watch(request.peer);
+            if (request.peer.isDown(now)) {
+                recall(request, request.peer.name() + " stopped answering");
+            }
+        }
+    }
+
+    void recallAll(String reason) {
+        List.copyOf(inFlight).forEach(request -> recall(request, reason));
+    }
+
+    private void recall(Request request, String reason) {
+        replied(request, Wire.failed(Failure.Code.IN_DOUBT, reason).build());
+    }
+
+    private void send(Peer peer, Outbox outbox) {
+        if (client == 0) {
+            client = cluster.loop.random().nextLong(1, Long.MAX_VALUE);
+        }
+        Request request = new Request(peer, outbox);
+        outbox.bytesInFlight += outbox.bytes;
+        outbox.writes = new ArrayList<>();
+        outbox.bytes = 0;
+        inFlight.add(request);
+        WriteRequest.Builder body = WriteRequest.newBuilder();
+        long deadline = Long.MAX_VALUE;
+        for (PendingWrite pending : request.writes) {
+            body.addWrites(pending.toWire(client));
+            deadline = Math.min(deadline, pending.deadlineNanos);
+        }
+        long timeout = Math.min(ATTEMPT_NANOS, deadline - cluster.loop.nanos());
+        cluster.peers.call(peer, Message.newBuilder().setWrite(body), timeout, reply -> replied(request, reply));
+    }
+
+    private void replied(Request request, Message reply) {
+        boolean awaited = inFlight.remove(request);
+        if (awaited) {
+            request.outbox.bytesInFlight -= request.bytes;
+        }
+        List<WriteResult> results = reply.getWriteReply().getResultsList();
+        boolean itemized = results.size() == request.writes.size();
+        WriteResult common = itemized ? WriteResult.getDefaultInstance() : failed(reply);
+        for (int i = 0; i < request.writes.size(); i++) {
+            WriteResult result = itemized ? results.get(i) : common;
+            // A recalled write is being tried again already; only good news of it still counts.
+            if ((awaited || !result.hasFailure()) && !request.writes.get(i).done) {
+                listener.attempted(request.writes.get(i), request.peer, result);
+            }
+        }
+    }
+
+    private static WriteResult failed(Message reply) {
+        Failure failure = reply.hasFailure()
+                ? reply.getFailure()
+                : Wire.failure(Failure.Code.IN_DOUBT, "the server's reply does not match the request");
+        return WriteResult.newBuilder().setFailure(failure).build();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.meander.client.routing;
+
+import dev.meander.wire.Server;
+
+/** What this client has seen of one server. Times are the loop's nanoseconds. */
+public final class Peer {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    /** A server that owes a quick reply and says nothing for this long is taken to be dead or frozen. */
+    private static final long DOWN_NANOS = 500_000_000;
+    /** Well under the 5 s from which writes to a lost range must be refused rather than left in doubt. */
+    private static final long FRESH_NANOS = 1_500_000_000;
+
+    Server server;
+    long heardNanos = NEVER;
+    long pingedNanos = NEVER;
+    boolean pinging;
+    /** Its last call failed in transit, and nothing has been heard since. */
+    boolean failed;
+
+    /** Reads and pings in flight: the calls that a healthy server answers at once. */
+    private int owed;
+
+    private long owedSinceNanos;
+    private long latencyNanos;
+    private int load;
+
+    Peer(Server server) {
+        this.server = server;
+    }
+
+    public String name() {
+        return server.getName();
+    }
+
+    public boolean isDown(long now) {
+        return failed || silenceNanos(now) > DOWN_NANOS;
+    }
+
+    /** Whether it has just shown that it is alive. */
+    public boolean isFresh(long now) {
+        return !isDown(now) && now - heardNanos < FRESH_NANOS;
+    }
+
+    /** For how long it has owed a reply and sent nothing at all. */
+    public long silenceNanos(long now) {
+        return owed == 0 ? 0 : now - Math.max(owedSinceNanos, heardNanos);
+    }
+
+    /** How busy it says that it is, 0 to 100. */
+    public void reportLoad(int load) {
+        this.load = load;
+    }
+
+    /** How long a read sent now should be expected to take. */
+    long expectedNanos(long now) {
+        return Math.max(latencyNanos, silenceNanos(now));
+    }
+
+    /** Ranks healthy servers. Old figures are ignored, or a server that once looked busy would never be tried again. */
+    double cost(long now) {
+        boolean known = now - heardNanos < FRESH_NANOS;
+        long nanos = known ? expectedNanos(now) : silenceNanos(now);
+        return (nanos + 500_000) * (1 + owed / 8.0) * (1 + (known ? load : 0) / 50.0);
+    }
+
+    void owe(long now) {
+        if (owed++ == 0) {
+            owedSinceNanos = now;
+        }
+    }
+
+    void settle() {
+        owed--;
+    }
+
+    /** Rises faster than it falls, so that a server that stalls now and then stays out of use. */
+    void observe(long nanos, long capNanos) {
+        long sample = Math.min(nanos, capNanos);
+        latencyNanos += (sample - latencyNanos) / (sample > latencyNanos ? 4 : 8);
+    }
+}
