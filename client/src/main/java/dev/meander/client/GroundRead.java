@@ -50,6 +50,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
     private boolean backingOff;
     private boolean overloaded;
     private boolean paused;
+    private boolean refused;
     private String lastRefusal = "";
     private @Nullable Route lastRoute;
 
@@ -135,6 +136,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
 
     /** The server did not do all that it was asked, so others come first for a while. */
     final void refusedBy(Peer peer, List<RangeHint> hints) {
+        refused = true;
         exclude(peer);
         cluster.misrouted(hints);
     }
@@ -149,6 +151,10 @@ abstract class GroundRead<W extends Routed> extends Operation {
             backingOff = true;
             readmitNanos = backOff();
         }
+    }
+
+    final boolean wasRefused() {
+        return refused;
     }
 
     final void noteRefusal(String reason) {
@@ -210,7 +216,13 @@ abstract class GroundRead<W extends Routed> extends Operation {
                 }
                 overloaded = true;
             }
-            default -> refusedBy(ask.peer, failure.getHintsList());
+            default -> {
+                if (Peers.isLost(reply)) {
+                    exclude(ask.peer);
+                } else {
+                    refusedBy(ask.peer, failure.getHintsList());
+                }
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LayerRows;
 import dev.meander.wire.Message;
@@ -161,12 +162,14 @@ class Query extends GroundRead<Piece> {
 
     /** {@code sole}: no other timely ask is, or is about to be, in flight. */
     final void send(Peer peer, List<Piece> pieces, boolean withSpans, boolean sole) {
+        // A server gives hints only for spans that were named.
+        boolean named = withSpans || wasRefused();
         asked = true;
         QueryRequest.Builder request = request().setWindowMicros(window.microsToAsk(sole));
         SpanSet spans = new SpanSet();
         for (Piece piece : pieces) {
             trace.visited(piece.route());
-            if (withSpans) {
+            if (named) {
                 piece.spans().forEach(spans::add);
             }
         }
@@ -211,10 +214,11 @@ class Query extends GroundRead<Piece> {
             return;
         }
         paging |= pageFull;
-        if (!(pageFull && useful) && !ground.isEmpty() && leftOpen(ask)) {
-            refusedBy(ask.peer, reply.getHintsList());
-        } else {
-            reply.getHintsList().forEach(cluster.map::learn);
+        if (reply.getHintsCount() > 0) {
+            cluster.misrouted(reply.getHintsList());
+        }
+        if (!(pageFull && useful) && !ground.isEmpty() && stillOwes(ask)) {
+            refusedBy(ask.peer, List.of());
         }
     }
 
@@ -271,8 +275,18 @@ class Query extends GroundRead<Piece> {
         }
     }
 
-    private boolean leftOpen(Ask ask) {
-        return ask.work.stream().flatMap(piece -> piece.spans().stream()).anyMatch(ground::overlaps);
+    /** Whether the server left open some asked ground that, even after its hints, the map says it holds. */
+    private boolean stillOwes(Ask ask) {
+        for (Piece piece : ask.work) {
+            for (Span span : piece.spans()) {
+                for (Route route : cluster.map.routes(span)) {
+                    if (ask.peer.isVoterOf(route.range()) && ground.overlaps(span.intersect(route.span()))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     @Override

@@ -1,6 +1,10 @@
 package dev.meander.client.routing;
 
+import dev.meander.protocol.Ids;
+import dev.meander.wire.Members;
+import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
+import java.util.stream.Stream;
 
 /** What this client has seen of one server. Times are the loop's nanoseconds. */
 public final class Peer {
@@ -9,6 +13,8 @@ public final class Peer {
     private static final long DOWN_NANOS = 500_000_000;
     /** Well under the 5 s from which writes to a lost range must be refused rather than left in doubt. */
     private static final long FRESH_NANOS = 1_500_000_000;
+
+    private static final double FADE_NANOS = 20_000_000;
 
     Server server;
     long heardNanos = NEVER;
@@ -22,6 +28,7 @@ public final class Peer {
 
     private long owedSinceNanos;
     private long latencyNanos;
+    private long observedNanos = NEVER;
     private int load;
 
     Peer(Server server) {
@@ -30,6 +37,12 @@ public final class Peer {
 
     public String name() {
         return server.getName();
+    }
+
+    public boolean isVoterOf(RangeDescriptor range) {
+        Members members = range.getMembers();
+        return Stream.concat(members.getVotersList().stream(), members.getOldVotersList().stream())
+                .anyMatch(replica -> Ids.nodeOf(replica) == server.getId());
     }
 
     public boolean isDown(long now) {
@@ -56,11 +69,11 @@ public final class Peer {
         return Math.max(latencyNanos, silenceNanos(now));
     }
 
-    /** Ranks healthy servers. Old figures are ignored, or a server that once looked busy would never be tried again. */
+    /** Ranks healthy servers. Figures fade with age, or a server that once looked busy would never be tried again. */
     double cost(long now) {
-        boolean known = now - heardNanos < FRESH_NANOS;
-        long nanos = known ? expectedNanos(now) : silenceNanos(now);
-        return (nanos + 500_000) * (1 + owed / 8.0) * (1 + (known ? load : 0) / 50.0);
+        double weight = FADE_NANOS / (FADE_NANOS + now - observedNanos);
+        double nanos = Math.max(weight * latencyNanos, (double) silenceNanos(now));
+        return (nanos + 500_000) * (1 + owed / 8.0) * (1 + weight * load / 50);
     }
 
     void owe(long now) {
@@ -73,9 +86,10 @@ public final class Peer {
         owed--;
     }
 
-    /** Rises faster than it falls, so that a server that stalls now and then stays out of use. */
-    void observe(long nanos, long capNanos) {
-        long sample = Math.min(nanos, capNanos);
-        latencyNanos += (sample - latencyNanos) / (sample > latencyNanos ? 4 : 8);
+    /** A slow server's figure falls gently, so that one that stalls now and then stays out of use. */
+    void observe(long nanos, long slowNanos, long now) {
+        long sample = Math.min(nanos, 16 * slowNanos);
+        latencyNanos += (sample - latencyNanos) / (sample < latencyNanos && latencyNanos > slowNanos ? 8 : 4);
+        observedNanos = now;
     }
 }

@@ -49,7 +49,7 @@ public final class Peers {
             peer.settle();
             heard(peer, reply, now);
             if (timed && !reply.hasFailure()) {
-                peer.observe(now - sent, 16 * slowNanos());
+                peer.observe(now - sent, slowNanos(), now);
             }
             onReply.accept(reply);
         });

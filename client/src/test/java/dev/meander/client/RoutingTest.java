@@ -1,0 +1,225 @@
+package dev.meander.client;
+
+import static dev.meander.client.VirtualLoop.MS;
+import static dev.meander.wire.Message.BodyCase.MAP;
+import static dev.meander.wire.Message.BodyCase.QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RoutingTest {
+    private static final Search HERE = Search.circle(10, 10, 1000);
+    private static final Key CENTRE = FakeCluster.keyAt(10, 10);
+
+    private final FakeCluster cluster = new FakeCluster(7, 1);
+
+    @Test
+    void theUsualQueryIsOneRequestToTheOneServerThatHoldsItAll() {
+        long left = cluster.place(new Span(Key.FIRST, CENTRE), 1, 2, 3);
+        long right = cluster.place(new Span(CENTRE, Key.FIRST_HOME), 4, 5, 3);
+        AsyncClient client = cluster.client();
+        int mapRequests = cluster.received(MAP).size();
+
+        for (Search search : List.of(HERE, HERE.nearest(3))) {
+            Explain explain = cluster.loop.await(client.search(search)).explain();
+
+            assertThat(explain.servers()).containsExactly("n3");
+            assertThat(explain.requests()).isEqualTo(1);
+            assertThat(explain.ranges()).containsExactly(left, right);
+        }
+        assertThat(cluster.received(MAP)).hasSize(mapRequests);
+    }
+
+    @Test
+    void aRangeInTheCoveringThatMissesTheCircleIsNotAsked() {
+        Span corner = HERE.area.covering().stream()
+                .flatMap(span -> List.of(span.start(), new Key(span.end().cell() - 1000, 0)).stream())
+                .map(start -> new Span(start, new Key(start.cell() + 1000, 0)))
+                .filter(span -> !HERE.area.meets(span))
+                .findFirst()
+                .orElseThrow();
+        cluster.place(corner, 4, 5, 6);
+
+        Explain explain = cluster.loop.await(cluster.client().search(HERE)).explain();
+
+        assertThat(explain.servers()).hasSize(1).isSubsetOf("n1", "n2", "n3");
+    }
+
+    @Test
+    void nearestLeavesAloneTheGroundThatItsShrunkenCircleMisses() {
+        cluster.place(Span.GROUND, 4, 5, 6);
+        cluster.place(new Span(new Key(CENTRE.cell() - 1_000_000, 0), new Key(CENTRE.cell() + 1_000_000, 0)), 1, 2, 3);
+        cluster.store.put("a", "near", 10.0000001, 10);
+
+        Answer answer = cluster.loop.await(
+                cluster.client().search(Search.circle(10, 10, 1e7).nearest(1)));
+
+        assertThat(answer.size()).isEqualTo(1);
+        assertThat(answer.explain().requests()).isEqualTo(1);
+    }
+
+    @Test
+    void nearestOfAPileReadsOnlyItsFirstRange() {
+        for (int i = 0; i < 200; i++) {
+            cluster.store.put("a", "id" + i, 10, 10);
+        }
+        cluster.place(new Span(new Key(CENTRE.cell(), Long.MAX_VALUE / 2), Key.FIRST_HOME), 4, 5, 6);
+
+        Answer answer = cluster.loop.await(cluster.client().search(HERE.nearest(10)));
+
+        assertThat(answer.size()).isEqualTo(10);
+        assertThat(answer.explain().requests()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "frozen", "slowed"})
+    void aFailedServerCostsNoQueryMoreThanAFewMillisecondsAndIsUsedAgainOnceWell(String fault) {
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        FakeServer victim = cluster.server(2);
+        switch (fault) {
+            case "killed" -> cluster.kill(2);
+            case "frozen" -> victim.frozen = true;
+            default -> victim.delayNanos = 40 * MS;
+        }
+        int before = victim.received(QUERY).size();
+
+        assertThat(load(client, 20_000)).isLessThan(3 * MS);
+        assertThat(victim.received(QUERY).size() - before).isLessThan(50);
+
+        victim.dead = false;
+        victim.frozen = false;
+        victim.delayNanos = 0;
+        load(client, 20_000);
+        before = victim.received(QUERY).size();
+        load(client, 3000);
+        assertThat(victim.received(QUERY).size() - before).isGreaterThan(500);
+    }
+
+    @Test
+    void hedgesKeepToTheirBudgetWhenEveryServerTurnsSlow() {
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        int before = cluster.received(QUERY).size();
+        for (int id = 1; id <= 3; id++) {
+            cluster.server(id).delayNanos = 30 * MS;
+        }
+
+        load(client, 20_000);
+
+        assertThat(cluster.received(QUERY).size() - before).isLessThan(21_200);
+    }
+
+    @Test
+    void overloadedTriesOneOtherReplicaAndThenFailsAtOnce() {
+        AsyncClient client = cluster.client();
+        for (int id = 1; id <= 3; id++) {
+            cluster.server(id).refuse(QUERY, Failure.Code.OVERLOADED, 1000);
+        }
+        long start = cluster.loop.nanos();
+
+        assertThat(cluster.failure(client.search(HERE)).code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(cluster.received(QUERY)).hasSize(2);
+        assertThat(cluster.loop.nanos() - start).isLessThan(5 * MS);
+
+        for (int i = 0; i < 500; i++) {
+            assertThat(cluster.failure(client.search(HERE)).code()).isEqualTo(ErrorCode.OVERLOADED);
+        }
+        assertThat(cluster.received(QUERY).size()).isLessThan(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withoutAMajorityTheQueryFailsNamingTheRangeAndOtherGroundServes(boolean killed) {
+        long lost = cluster.place(new Span(CENTRE, new Key(CENTRE.cell() + 1000, 0)), 4, 5, 6);
+        AsyncClient client = cluster.client();
+        cluster.server(4).leased = false;
+        for (int id = 5; id <= 6; id++) {
+            cluster.server(id).frozen = true;
+            if (killed) {
+                cluster.kill(id);
+            }
+        }
+        long start = cluster.loop.nanos();
+
+        MeanderException error = cluster.failure(client.search(HERE));
+
+        assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(error).hasMessageContaining("range " + lost);
+        assertThat(cluster.loop.nanos() - start).isLessThan(5000 * MS);
+
+        start = cluster.loop.nanos();
+        assertThat(cluster.failure(client.search(HERE)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.loop.nanos() - start).isLessThan(100 * MS);
+        assertThat(cluster.loop
+                        .await(client.search(Search.circle(40, 40, 1000)))
+                        .size())
+                .isZero();
+
+        cluster.server(4).leased = true;
+        assertThat(cluster.loop.await(client.search(HERE)).size()).isZero();
+    }
+
+    @Test
+    void aQueryWaitsOutAShortLossOfLeases() {
+        AsyncClient client = cluster.client();
+        for (int id = 1; id <= 3; id++) {
+            cluster.server(id).leased = false;
+        }
+        cluster.store.put("a", "x", 10, 10);
+        cluster.loop.schedule(2500 * MS, () -> cluster.server(3).leased = true);
+
+        assertThat(cluster.loop.await(client.search(HERE)).size()).isEqualTo(1);
+    }
+
+    @Test
+    void theMapFollowsARangeWhoseOldServersAreAllGone() {
+        AsyncClient client = cluster.client();
+        cluster.place(Span.GROUND, 4, 5, 6);
+        List.of(1, 2, 3).forEach(cluster::kill);
+
+        assertThat(cluster.loop.await(client.search(HERE)).explain().servers()).containsAnyOf("n4", "n5", "n6");
+    }
+
+    @Test
+    void aClusterThatCannotBeReachedIsSaidToBeSo() {
+        cluster.kill(1);
+        AsyncClient client = AsyncClient.on(cluster.loop, cluster, ClientOptions.of("n:1"));
+
+        for (CompletableFuture<?> call :
+                List.of(client.search(HERE), client.get("a", "b"), client.delete("a", "b"), client.status())) {
+            assertThat(cluster.failure(call)).hasMessageContaining("cannot reach the cluster: n:1");
+        }
+        assertThat(cluster.loop.nanos()).isLessThan(5000 * MS);
+    }
+
+    @Test
+    void readsPastTheClientsBoundAreRefusedAtOnce() {
+        AsyncClient client = cluster.client(options -> options.withMaxReads(2));
+        List<CompletableFuture<Answer>> calls = List.of(client.search(HERE), client.search(HERE), client.search(HERE));
+
+        assertThat(calls.get(2)).isCompletedExceptionally();
+        assertThat(cluster.failure(calls.get(2)).code()).isEqualTo(ErrorCode.OVERLOADED);
+        cluster.loop.await(calls.get(0));
+        assertThat(cluster.loop.await(client.search(HERE)).size()).isZero();
+    }
+
+    /** Runs queries at 5,000 a second, and gives the longest time that one took. */
+    private long load(AsyncClient client, int queries) {
+        List<CompletableFuture<Long>> calls = new ArrayList<>();
+        for (int i = 0; i < queries; i++) {
+            long start = cluster.loop.nanos();
+            calls.add(client.search(HERE).thenApply(answer -> cluster.loop.nanos() - start));
+            cluster.loop.runFor(MS / 5);
+        }
+        return calls.stream().mapToLong(cluster.loop::await).max().orElseThrow();
+    }
+}

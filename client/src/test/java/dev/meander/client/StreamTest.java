@@ -1,0 +1,102 @@
+package dev.meander.client;
+
+import static dev.meander.client.VirtualLoop.MS;
+import static dev.meander.wire.Message.BodyCase.FETCH;
+import static dev.meander.wire.Message.BodyCase.QUERY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StreamTest {
+    private static final Search ALL = Search.circle(10, 10, 50_000);
+    private static final int ITEMS = 3000;
+
+    private final FakeCluster cluster = new FakeCluster(3, 1);
+    private final AsyncClient client =
+            cluster.client(options -> options.withPageBytes(1000).withMaxReads(1));
+
+    @BeforeEach
+    void fill() {
+        for (int i = 0; i < ITEMS; i++) {
+            cluster.store.put(i % 3 == 0 ? "a" : "b", "id" + i, 10 + i % 50 * 1e-3, 10 + i * 1e-5);
+        }
+    }
+
+    @Test
+    void aStreamFetchesOnlyAFewPagesAheadAndOutlivesTheTimeoutAndAServer() {
+        Pages<Answer> pages = client.stream(ALL);
+        cluster.loop.runFor(15_000 * MS);
+        assertThat(cluster.received(QUERY).size()).isBetween(1, 20);
+        for (int id = 1; id <= 3; id++) {
+            if (cluster.server(id).received(QUERY).size() > 5) {
+                cluster.kill(id);
+            }
+        }
+
+        assertThat(drain(pages, Answer::size)).isEqualTo(ITEMS);
+    }
+
+    @Test
+    void aStreamReadPastTheRetentionFailsRatherThanEnd() {
+        Pages<Answer> pages = client.stream(ALL);
+        cluster.loop.runFor(31_000 * MS);
+
+        assertThatThrownBy(() -> drain(pages, Answer::size)).hasMessageContaining("retention");
+    }
+
+    @Test
+    void aStreamThatIsClosedOrAbandonedGivesUpItsPlace() {
+        client.stream(ALL).close();
+        Pages<Answer> abandoned = client.stream(ALL);
+        assertThat(cluster.failure(client.count(ALL)).code()).isEqualTo(ErrorCode.OVERLOADED);
+
+        cluster.loop.runFor(620_000 * MS);
+
+        assertThat(cluster.loop.await(client.count(ALL))).isEqualTo(ITEMS);
+        assertThat(cluster.failure(abandoned.next())).hasMessageContaining("not read");
+    }
+
+    @Test
+    void anExportWaitsForItsReaderForAnyTime() {
+        Pages<List<Item>> pages = client.export(List.of("b"));
+        cluster.loop.runFor(60_000 * MS);
+        assertThat(cluster.received(FETCH).size()).isBetween(1, 25);
+
+        assertThat(drain(pages, List::size)).isEqualTo(2 * ITEMS / 3);
+    }
+
+    @Test
+    void seenNamesAreExactAndTakeUnderSixteenBytesEach() {
+        SeenNames seen = new SeenNames(1, 10);
+        int names = 1_000_000;
+        int fresh = 0;
+        int known = 0;
+        for (int i = 0; i < names; i++) {
+            byte[] id = ("id" + i / 2).getBytes(UTF_8);
+            long salt = seen.salt(i % 2 == 0 ? "a" : "b");
+            fresh += seen.add(salt, id, 0, id.length) ? 1 : 0;
+        }
+        for (int i = 0; i < names; i++) {
+            byte[] id = ("id" + i).getBytes(UTF_8);
+            known += seen.contains(seen.salt("b"), id, 0, id.length) ? 1 : 0;
+        }
+
+        assertThat(fresh).isEqualTo(names);
+        assertThat(known).isEqualTo(names / 2);
+        assertThat(seen.bytes()).isLessThan(16L * names);
+    }
+
+    private <T> int drain(Pages<T> pages, ToIntFunction<T> size) {
+        int count = 0;
+        for (Optional<T> page; (page = cluster.loop.await(pages.next())).isPresent(); ) {
+            count += size.applyAsInt(page.get());
+        }
+        return count;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.meander.client;
+
+import dev.meander.protocol.Loop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+
+/** A loop whose time passes only as its tasks say. */
+final class VirtualLoop implements Loop {
+    static final long MS = 1_000_000;
+
+    private record Task(long at, long order, Runnable body) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
+    private final RandomGenerator random;
+    private long now;
+    private long order;
+
+    VirtualLoop(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    @Override
+    public long nanos() {
+        return now;
+    }
+
+    @Override
+    public long wallMicros() {
+        throw new AssertionError("the client has no use for the wall clock");
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        tasks.add(new Task(now + Math.max(0, delayNanos), order++, task));
+    }
+
+    void runFor(long nanos) {
+        CompletableFuture<Boolean> over = new CompletableFuture<>();
+        schedule(nanos, () -> over.complete(true));
+        runUntil(over, Long.MAX_VALUE);
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        runUntil(future, now + 120_000 * MS);
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw (RuntimeException) e.getCause();
+        }
+    }
+
+    private void runUntil(CompletableFuture<?> future, long limit) {
+        while (!future.isDone()) {
+            Task task = tasks.poll();
+            if (task == null || task.at > limit) {
+                throw new AssertionError("the call never ended");
+            }
+            now = task.at;
+            task.body.run();
+        }
+    }
+}
