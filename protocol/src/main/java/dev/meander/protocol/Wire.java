@@ -49,6 +49,21 @@ public final class Wire {
         return all;
     }
 
+    public static boolean isMember(RangeDescriptor range, long replica) {
+        Members members = range.getMembers();
+        return members.getVotersList().contains(replica)
+                || members.getOldVotersList().contains(replica)
+                || members.getLearnersList().contains(replica);
+    }
+
+    /** The range's replica on this node, or 0. */
+    public static long replicaOn(RangeDescriptor range, long node) {
+        return replicas(range.getMembers()).stream()
+                .filter(replica -> Ids.nodeOf(replica) == node)
+                .findAny()
+                .orElse(0L);
+    }
+
     public static Failure failure(Failure.Code code, String message) {
         return Failure.newBuilder().setCode(code).setMessage(message).build();
     }

@@ -64,6 +64,14 @@ public final class Changes {
         add(0, target -> target.deleteRecord(id));
     }
 
+    /** Takes over the other's changes, without copying. It must not be used again. */
+    public void addAll(Changes other) {
+        other.steps.forEach(step -> steps.add(new Step(rows + step.rowsBefore, step.change)));
+        chunks.addAll(other.chunks);
+        rows += other.rows;
+        bytes += other.bytes;
+    }
+
     /** Roughly the memory held; 0 only when there is no change. */
     public long bytes() {
         return bytes;

@@ -18,6 +18,9 @@ public interface Disk {
     /** Takes rows in key order. May run on another thread, and may keep the arrays. */
     interface RowReader {
         void row(Key key, byte[] name, byte[] value);
+
+        /** After the last row, on the same thread. */
+        default void end() {}
     }
 
     /** Called once, before anything else. */

@@ -77,6 +77,7 @@ final class Store implements AutoCloseable {
                 reader.row(new Key(parts.getLong(), parts.getLong()), Arrays.copyOfRange(key, 16, key.length), value);
             });
         }
+        reader.end();
     }
 
     /** Atomic and durable. May be tried again after a failure. */

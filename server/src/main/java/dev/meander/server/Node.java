@@ -1,0 +1,235 @@
+package dev.meander.server;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.Services;
+import dev.meander.server.base.VersionClock;
+import dev.meander.server.cluster.ClusterService;
+import dev.meander.server.cluster.Host;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.server.config.Setting;
+import dev.meander.server.control.ControlState;
+import dev.meander.server.ground.GroundState;
+import dev.meander.server.ground.QueryQueue;
+import dev.meander.server.ground.QueryService;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.home.HomeState;
+import dev.meander.server.home.LocateService;
+import dev.meander.server.home.WriteService;
+import dev.meander.server.range.RangeState;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.SavedState;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
+import dev.meander.wire.RangeMeta;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One server: its parts, their tick, and which part takes which message. Made and used only on its loop. */
+public final class Node {
+    private static final long MAX_HANDOVER_NANOS = 5_000_000_000L;
+
+    /** Whoever runs the node. After either call the node does nothing more, and its loop should be stopped. */
+    public interface Owner {
+        /** This disk must not be used again: start anew with an empty one. */
+        void rebuild(String reason);
+
+        void refuse(String reason);
+    }
+
+    private final NodeConfig config;
+    private final Loop loop;
+    private final Network network;
+    private final Services services;
+    private final Replicas replicas;
+    private final NodeHost host;
+    private final ClusterService cluster;
+    private final QueryQueue reads;
+    private final QueryService queries;
+    private final StepService steps;
+    private final WriteService writes;
+    private final LocateService locator;
+    private boolean stopped;
+
+    public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
+        this.config = config;
+        this.loop = loop;
+        this.network = network;
+        SavedState saved = SavedState.read(disk, loop.random());
+        ClusterMap map = new ClusterMap(loop.random().nextLong());
+        map.learn(saved.servers());
+        Services shared = new Services(
+                saved.node().getNode(),
+                loop,
+                new Calls(loop, network),
+                map,
+                config.settings(),
+                new VersionClock(loop),
+                new Counters());
+        shared.calls().setCluster(saved.node().getCluster());
+        Owner stopping = stopFirst(owner);
+        this.services = shared;
+        this.replicas =
+                new Replicas(shared, disk, saved, (span, meta) -> newState(shared, span, meta), stopping::rebuild);
+        this.reads = new QueryQueue(shared, replicas);
+        this.queries = new QueryService(shared, replicas, reads);
+        this.steps = new StepService(shared, replicas);
+        this.writes = new WriteService(shared, replicas, steps);
+        this.locator = new LocateService(replicas, reads);
+        this.host = new NodeHost(config, shared, replicas, stopping);
+        this.cluster = new ClusterService(host);
+    }
+
+    public void start() {
+        network.listen(config.listen(), this::receive);
+        if (host.cluster() == 0 && config.found()) {
+            host.joined(loop.random().nextLong(1, Long.MAX_VALUE));
+            replicas.found(Span.GROUND, RangeMeta.getDefaultInstance());
+            replicas.found(Span.HOMES, RangeMeta.getDefaultInstance());
+            replicas.found(
+                    Span.CONTROL,
+                    RangeMeta.newBuilder()
+                            .addRoster(host.self().toBuilder().setRevision(1))
+                            .build());
+        }
+        if (host.cluster() == 0 || config.found()) {
+            // Nobody may hear of a new id before it is on the disk.
+            replicas.persistence().checkpointSoon(this::tick);
+        } else {
+            tick();
+        }
+    }
+
+    /** Hands over leadership and lets read leases run out, so that stopping this server stalls nothing. */
+    public void handOver(Runnable done) {
+        replicas.beginStopping();
+        awaitHandOver(loop.nanos() + MAX_HANDOVER_NANOS, done);
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    public Map<String, Long> counters() {
+        return services.counters().snapshot();
+    }
+
+    /** By range id. */
+    public Map<Long, Long> appliedIndexes() {
+        Map<Long, Long> applied = new TreeMap<>();
+        replicas.all().forEach(replica -> applied.put(replica.id(), replica.applied()));
+        return applied;
+    }
+
+    private void awaitHandOver(long deadlineNanos, Runnable done) {
+        if (loop.nanos() > deadlineNanos || !replicas.isNeeded()) {
+            done.run();
+        } else {
+            loop.schedule(config.settings().nanos(Setting.TICK_MS), () -> awaitHandOver(deadlineNanos, done));
+        }
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
+        replicas.tick();
+        writes.tick(loop.nanos());
+        reads.tick(loop.nanos());
+        cluster.tick();
+    }
+
+    private void receive(Link link, Message message) {
+        if (stopped) {
+            return;
+        }
+        long call = message.getCall();
+        Consumer<Message.Builder> reply = answer -> link.send(answer.setCall(call)
+                .setCluster(host.cluster())
+                .setClock(services.clock().now())
+                .build());
+        if (link.access().compareTo(accessFor(message)) < 0) {
+            reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that"));
+        } else if (message.getCluster() != host.cluster() && message.getCluster() != 0 && host.cluster() != 0) {
+            reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster"));
+        } else if (host.cluster() == 0 && !message.hasControl()) {
+            reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster"));
+        } else {
+            dispatch(link, message, reply);
+        }
+    }
+
+    private void dispatch(Link link, Message message, Consumer<Message.Builder> reply) {
+        switch (message.getBodyCase()) {
+            case QUERY -> queries.query(message.getQuery(), unlessClogged(link, reply));
+            case FETCH -> queries.fetch(message.getFetch(), unlessClogged(link, reply));
+            case LOCATE -> locator.handle(message.getLocate(), unlessClogged(link, reply));
+            case WRITE -> writes.handle(message.getWrite(), reply);
+            case STEP -> steps.handle(message.getStep(), reply);
+            case PEER -> {
+                services.clock().observe(message.getClock());
+                replicas.receive(message.getPeer());
+            }
+            case SNAPSHOT -> replicas.receive(message.getSnapshot(), reply);
+            case MAP ->
+                reply.accept(Message.newBuilder().setMapReply(services.map().changesSince(message.getMap())));
+            case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
+            case CONTROL -> cluster.handle(link, message);
+            default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a request: " + message.getBodyCase()));
+        }
+    }
+
+    /** A client that does not read its answers gets short refusals, so that it costs bounded memory. */
+    private static Consumer<Message.Builder> unlessClogged(Link link, Consumer<Message.Builder> reply) {
+        return answer -> reply.accept(
+                link.writable() ? answer : Wire.failed(Failure.Code.OVERLOADED, "earlier answers have not been read"));
+    }
+
+    private static Link.Access accessFor(Message message) {
+        return switch (message.getBodyCase()) {
+            case WRITE -> Link.Access.WRITE;
+            case STEP, PEER, SNAPSHOT -> Link.Access.PEER;
+            default -> Link.Access.READ;
+        };
+    }
+
+    private static RangeState newState(Services services, Span span, RangeMeta meta) {
+        return switch (RangeKind.of(span.start())) {
+            case GROUND -> new GroundState(span, meta, services.counters());
+            case HOME -> new HomeState(span, meta);
+            case CONTROL -> new ControlState(meta, services.map());
+        };
+    }
+
+    private Owner stopFirst(Owner owner) {
+        return new Owner() {
+            @Override
+            public void rebuild(String reason) {
+                stop(() -> owner.rebuild(reason));
+            }
+
+            @Override
+            public void refuse(String reason) {
+                stop(() -> owner.refuse(reason));
+            }
+        };
+    }
+
+    private void stop(Runnable tell) {
+        if (!stopped) {
+            stopped = true;
+            tell.run();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package dev.meander.server;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Loop;
+import dev.meander.server.base.Services;
+import dev.meander.server.cluster.Host;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.server.control.ControlState;
+import dev.meander.server.range.Leadership;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Command;
+import dev.meander.wire.Order;
+import dev.meander.wire.Server;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives membership and placement their view of the node. */
+final class NodeHost implements Host {
+    private final NodeConfig config;
+    private final Services services;
+    private final Replicas replicas;
+    private final Node.Owner owner;
+
+    NodeHost(NodeConfig config, Services services, Replicas replicas, Node.Owner owner) {
+        this.config = config;
+        this.services = services;
+        this.replicas = replicas;
+        this.owner = owner;
+    }
+
+    @Override
+    public Loop loop() {
+        return services.loop();
+    }
+
+    @Override
+    public Calls calls() {
+        return services.calls();
+    }
+
+    @Override
+    public ClusterMap map() {
+        return services.map();
+    }
+
+    @Override
+    public NodeConfig config() {
+        return config;
+    }
+
+    @Override
+    public Server self() {
+        return Server.newBuilder()
+                .setId(services.node())
+                .setName(config.name())
+                .setZone(config.zone())
+                .setAddress(config.advertise())
+                .build();
+    }
+
+    @Override
+    public long cluster() {
+        return replicas.persistence().cluster();
+    }
+
+    @Override
+    public void joined(long cluster) {
+        replicas.persistence().setCluster(cluster);
+        services.calls().setCluster(cluster);
+    }
+
+    @Override
+    public void refuse(String reason) {
+        owner.refuse(reason);
+    }
+
+    @Override
+    public void rebuild(String reason) {
+        owner.rebuild(reason);
+    }
+
+    @Override
+    public boolean confirmed() {
+        return replicas.confirmed();
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return replicas.persistence().hasRoom();
+    }
+
+    @Override
+    public List<LocalRange> ranges() {
+        return replicas.all().stream()
+                .map(replica ->
+                        new LocalRange(replica.hint(), replica.leadership().isPresent(), replica.load()))
+                .toList();
+    }
+
+    @Override
+    public void execute(Order order) {
+        Optional.ofNullable(replicas.get(order.getRange()))
+                .flatMap(Replica::leadership)
+                .ifPresent(leader -> leader.execute(order));
+    }
+
+    @Override
+    public boolean leadsControl() {
+        return controlLeader().isPresent();
+    }
+
+    @Override
+    public Collection<Server> roster() {
+        Replica control = replicas.owning(Key.CONTROL);
+        return control == null ? List.of() : ((ControlState) control.state()).roster();
+    }
+
+    @Override
+    public void enroll(Server server) {
+        controlLeader()
+                .ifPresent(leader ->
+                        leader.propose(Command.newBuilder().setEnroll(server).build(), result -> {}, () -> {}));
+    }
+
+    private Optional<Leadership> controlLeader() {
+        return Optional.ofNullable(replicas.owning(Key.CONTROL)).flatMap(Replica::leadership);
+    }
+}

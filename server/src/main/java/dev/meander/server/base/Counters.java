@@ -1,0 +1,64 @@
+package dev.meander.server.base;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** How often things have happened on this server, the rare ones above all. */
+public final class Counters {
+    public enum Event {
+        QUERIES,
+        QUERIES_OVERLOADED,
+        QUERIES_WAITED,
+        NOTES_SENT,
+        NOTES_FORGOTTEN,
+        FETCHES,
+        WRITES,
+        WRITES_OVERLOADED,
+        WRITES_REFUSED,
+        WRITES_REPEATED,
+        CHANGES_RESUMED,
+        MOVES_ACROSS_RANGES,
+        FLOOR_REFUSALS,
+        LEASES_WAITED_OUT,
+        READERS_DROPPED,
+        ELECTIONS_WON,
+        SPLITS_BY_SIZE,
+        SPLITS_BY_LOAD,
+        MERGES,
+        MERGES_ABANDONED,
+        REPLICA_MOVES,
+        REPLICA_MOVES_ABANDONED,
+        REPLICAS_REMOVED,
+        SNAPSHOTS_SENT,
+        SNAPSHOTS_INSTALLED,
+        SNAPSHOTS_OVERLAPPING,
+        SNAPSHOTS_OVER_MERGE,
+        RANGES_LOADED,
+        RANGES_EVICTED,
+        STALE_DISKS_SEEN,
+        LOG_BATCHES,
+        PEER_BATCHES,
+        CHECKPOINTS
+    }
+
+    private final long[] counts = new long[Event.values().length];
+
+    @SuppressWarnings("EnumOrdinal") // only an index into this array
+    public void add(Event event, long count) {
+        counts[event.ordinal()] += count;
+    }
+
+    public void count(Event event) {
+        add(event, 1);
+    }
+
+    public Map<String, Long> snapshot() {
+        Map<String, Long> all = new TreeMap<>();
+        Event[] events = Event.values();
+        for (int i = 0; i < events.length; i++) {
+            all.put(events[i].name().toLowerCase(Locale.ROOT), counts[i]);
+        }
+        return all;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.meander.server.base;
+
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Loop;
+import dev.meander.server.config.Settings;
+import dev.meander.wire.Server;
+import org.jspecify.annotations.Nullable;
+
+/** What every part of one server is handed. {@code node} is the id of its disk. */
+public record Services(
+        long node, Loop loop, Calls calls, ClusterMap map, Settings settings, VersionClock clock, Counters counters) {
+
+    /** Null for a node that is unknown or gone for good. */
+    public @Nullable String addressOf(long other) {
+        Server server = map.server(other);
+        return server == null || server.getState() == Server.State.GONE ? null : server.getAddress();
+    }
+}

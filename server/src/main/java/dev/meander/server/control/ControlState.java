@@ -1,0 +1,93 @@
+package dev.meander.server.control;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.server.range.RangeState;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Command;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Server;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The roster of servers: all that the control range replicates. It has no rows, and never splits. */
+public final class ControlState implements RangeState {
+    private final ClusterMap map;
+    private final Map<Long, Server> roster = new LinkedHashMap<>();
+
+    public ControlState(RangeMeta meta, ClusterMap map) {
+        this.map = map;
+        meta.getRosterList().forEach(this::put);
+    }
+
+    public Collection<Server> roster() {
+        return roster.values();
+    }
+
+    @Override
+    public @Nullable Object apply(Command command, Changes changes) {
+        Server old = roster.getOrDefault(command.getEnroll().getId(), Server.getDefaultInstance());
+        if (old.getState() != Server.State.GONE) {
+            put(command.getEnroll().toBuilder()
+                    .setRevision(old.getRevision() + 1)
+                    .build());
+        }
+        return null;
+    }
+
+    private void put(Server server) {
+        roster.put(server.getId(), server);
+        map.learn(server);
+    }
+
+    @Override
+    public RangeMeta meta() {
+        return RangeMeta.newBuilder().addAllRoster(roster.values()).build();
+    }
+
+    @Override
+    public long items() {
+        return 0;
+    }
+
+    @Override
+    public long bytes() {
+        return 0;
+    }
+
+    @Override
+    public boolean resident() {
+        return true;
+    }
+
+    @Override
+    public Loader loader() {
+        throw new IllegalStateException("the roster is always resident");
+    }
+
+    @Override
+    public void evict() {}
+
+    @Override
+    public long memoryBytes() {
+        return 0;
+    }
+
+    @Override
+    public RangeState splitOff(Key from) {
+        throw new IllegalStateException("the control range never splits");
+    }
+
+    @Override
+    public List<Key> quantiles(int parts) {
+        return List.of();
+    }
+
+    @Override
+    public long unforgottenMark() {
+        return 0;
+    }
+}

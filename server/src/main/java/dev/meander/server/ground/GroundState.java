@@ -1,0 +1,277 @@
+package dev.meander.server.ground;
+
+import static dev.meander.server.base.Counters.Event.NOTES_FORGOTTEN;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.index.GroundIndex;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import dev.meander.server.base.Counters;
+import dev.meander.server.range.RangeState;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepReply.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The items and notes of a ground range. At each key the higher version wins, so any step may come late or twice. */
+public final class GroundState implements RangeState {
+    private final Counters counters;
+    private Span span;
+    private @Nullable GroundIndex index;
+    private Notes notes = new Notes();
+    private Completions completions = new Completions();
+    /** Only a merge can bring both copies of an item in mid-move into one range. */
+    private boolean mayRepeat;
+
+    private long items;
+    private long bytes;
+    private long lastNote;
+    private long forgotten;
+    private long floor;
+
+    public GroundState(Span span, RangeMeta meta, Counters counters) {
+        this.span = span;
+        this.counters = counters;
+        this.items = meta.getItems();
+        this.bytes = meta.getBytes();
+        this.lastNote = meta.getMark();
+        this.forgotten = meta.getForgotten();
+        this.floor = meta.getFloor();
+    }
+
+    GroundIndex index() {
+        return requireNonNull(index, "not resident");
+    }
+
+    /** The notes that are not known to have been complete before that time. */
+    void forEachNoteSince(long nanos, Consumer<Notes.Entry> action) {
+        long complete = completions.completeBefore(nanos);
+        if (complete < lastNote) {
+            notes.forEachAfter(complete, action);
+        }
+    }
+
+    Fetched fetch(long cell, ItemName name) {
+        Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
+        byte[] row = index().get(cell, name);
+        Notes.Entry note = notes.get(cell, name);
+        if (row != null) {
+            fetched.setItem(GroundRows.item(name, row));
+        } else if (note != null) {
+            fetched.setNote(note.toWire().setName(name.toWire()));
+        }
+        return fetched.build();
+    }
+
+    @Override
+    public @Nullable Object apply(Command command, Changes changes) {
+        if (command.hasForget()) {
+            forget(command.getForget(), changes);
+            return null;
+        }
+        StepReply.Builder reply = StepReply.newBuilder();
+        for (Change step : command.getSteps().getStepsList()) {
+            reply.addResults(step(step, changes));
+        }
+        recount();
+        return reply.setFloor(floor);
+    }
+
+    private Result step(Change step, Changes changes) {
+        ItemName name = ItemName.of(step.getName());
+        if (step.getArrive()) {
+            Result arrival =
+                    span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
+            if (arrival != Result.ARRIVED) {
+                return arrival;
+            }
+        }
+        if (step.hasOrigin()) {
+            if (!span.contains(name.groundKey(step.getOrigin()))) {
+                return step.getArrive() ? Result.ARRIVED : Result.NOT_HERE;
+            }
+            depart(name, step, changes);
+        }
+        return Result.DONE;
+    }
+
+    private Result arrive(ItemName name, Change step, Changes changes) {
+        long cell = step.getCell();
+        Notes.Entry note = notes.get(cell, name);
+        long held = note != null ? note.version : index().version(cell, name);
+        if (held >= step.getVersion()) {
+            return held == step.getVersion() ? Result.ARRIVED : Result.SUPERSEDED;
+        }
+        if (step.getVersion() <= floor) {
+            return Result.BELOW_FLOOR;
+        }
+        if (note != null) {
+            notes.remove(note);
+        }
+        byte[] row = GroundRows.of(name, step);
+        index().put(cell, name, row);
+        changes.putRow(name.groundKey(cell), name.bytes(), row);
+        return Result.ARRIVED;
+    }
+
+    /** An empty key needs no note: the item left so long ago that the floor already guards it. */
+    private void depart(ItemName name, Change step, Changes changes) {
+        long cell = step.getOrigin();
+        long held = index().version(cell, name);
+        Notes.Entry note = new Notes.Entry(cell, name);
+        if (held != 0) {
+            if (held >= step.getVersion()) {
+                return;
+            }
+            byte[] row = requireNonNull(index().remove(cell, name));
+            note.fromLat = Rows.lat(row, 0);
+            note.fromLon = Rows.lon(row, 0);
+        } else {
+            Notes.Entry earlier = notes.get(cell, name);
+            if (earlier == null || earlier.version >= step.getVersion()) {
+                return;
+            }
+            notes.remove(earlier);
+            note.fromLat = earlier.fromLat;
+            note.fromLon = earlier.fromLon;
+        }
+        note.number = ++lastNote;
+        note.version = step.getVersion();
+        note.deleted = step.getDeleted();
+        note.toLat = step.getLat();
+        note.toLon = step.getLon();
+        note.toCell = step.getCell();
+        notes.add(note);
+        changes.putRow(note.key(), name.bytes(), GroundRows.of(note));
+    }
+
+    private void forget(long number, Changes changes) {
+        forgotten = Math.max(forgotten, number);
+        notes.forgetUpTo(number, note -> {
+            floor = Math.max(floor, note.version);
+            changes.deleteRow(note.key(), note.name.bytes());
+            counters.count(NOTES_FORGOTTEN);
+        });
+    }
+
+    private void recount() {
+        items = index().count();
+        bytes = index().bytes();
+    }
+
+    @Override
+    public void progressed(long applied, long complete, long nowNanos) {
+        completions.applied(applied, lastNote);
+        completions.completed(complete, nowNanos);
+    }
+
+    @Override
+    public RangeMeta meta() {
+        return RangeMeta.newBuilder()
+                .setItems(items)
+                .setBytes(bytes)
+                .setMark(lastNote)
+                .setForgotten(forgotten)
+                .setFloor(floor)
+                .build();
+    }
+
+    @Override
+    public long items() {
+        return items;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public boolean resident() {
+        return index != null;
+    }
+
+    @Override
+    public Loader loader() {
+        return new Loader() {
+            final GroundIndex loaded = new GroundIndex();
+            final List<Notes.Entry> loadedNotes = new ArrayList<>();
+            final LongStream.Builder hashes = LongStream.builder();
+            Notes sortedNotes = new Notes();
+            boolean repeats;
+
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                if (GroundRows.isNote(value)) {
+                    loadedNotes.add(new Notes.Entry(key.cell(), new ItemName(name), GroundRows.note(value)));
+                } else {
+                    loaded.put(key.cell(), new ItemName(name), value);
+                    hashes.add(key.hash());
+                }
+            }
+
+            @Override
+            public void end() {
+                sortedNotes = new Notes(loadedNotes);
+                long[] sorted = hashes.build().sorted().toArray();
+                for (int i = 1; i < sorted.length; i++) {
+                    repeats |= sorted[i] == sorted[i - 1];
+                }
+            }
+
+            @Override
+            public void install() {
+                adopt(loaded, sortedNotes, repeats);
+            }
+        };
+    }
+
+    private void adopt(GroundIndex newIndex, Notes newNotes, boolean repeats) {
+        index = newIndex;
+        notes = newNotes;
+        mayRepeat = repeats;
+        newIndex.setMayRepeat(repeats);
+        recount();
+    }
+
+    @Override
+    public void evict() {
+        index = null;
+        notes = new Notes();
+    }
+
+    @Override
+    public long memoryBytes() {
+        return index == null ? 0 : index.memoryBytes() + notes.memoryBytes();
+    }
+
+    @Override
+    public RangeState splitOff(Key from) {
+        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
+        right.adopt(index().splitOff(from), notes.splitOff(from), mayRepeat);
+        right.completions = completions.inherited();
+        span = new Span(span.start(), from);
+        recount();
+        return right;
+    }
+
+    @Override
+    public List<Key> quantiles(int parts) {
+        return index().quantiles(parts);
+    }
+
+    @Override
+    public long unforgottenMark() {
+        return lastNote > forgotten ? lastNote : 0;
+    }
+}

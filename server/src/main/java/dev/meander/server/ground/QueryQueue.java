@@ -1,0 +1,110 @@
+package dev.meander.server.ground;
+
+import static dev.meander.server.base.Counters.Event.QUERIES_OVERLOADED;
+import static dev.meander.server.base.Counters.Event.QUERIES_WAITED;
+
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Rate;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives reads their turns on the loop: in short slices, so that applying the log always comes first; refusing at once
+ * what would wait too long; and holding a read while a cold range that it needs is loaded.
+ */
+public final class QueryQueue {
+    private static final long SLICE_NANOS = 500_000;
+    private static final long MAX_BACKLOG_NANOS = 100_000_000;
+    private static final long MAX_LOAD_WAIT_NANOS = 1_000_000_000;
+    private static final int MAX_WAITING = 20_000;
+
+    /** One read. */
+    public interface Read {
+        /** Returns null, but only if {@code mayWait}, to be run again once a range has been loaded. */
+        Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait);
+    }
+
+    private record Waiting(Read read, Consumer<Message.Builder> reply, long arrivedNanos) {}
+
+    private final Services services;
+    private final Loop loop;
+    private final ArrayDeque<Waiting> ready = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
+    private final Rate busyNanos;
+    private double meanNanos = 20_000;
+    private boolean scheduled;
+
+    public QueryQueue(Services services, Replicas replicas) {
+        this.services = services;
+        this.loop = services.loop();
+        this.busyNanos = new Rate(loop.nanos());
+        replicas.onLoaded(this::unpark);
+    }
+
+    public void submit(Read read, Consumer<Message.Builder> reply) {
+        long now = loop.nanos();
+        // The estimate alone would refuse a burst just because the first reads after a start are slow.
+        boolean behind = !ready.isEmpty()
+                && ready.size() * meanNanos > MAX_BACKLOG_NANOS
+                && now - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
+        if (behind || ready.size() + parked.size() >= MAX_WAITING) {
+            services.counters().count(QUERIES_OVERLOADED);
+            reply.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
+            return;
+        }
+        ready.add(new Waiting(read, reply, now));
+        runSoon();
+    }
+
+    /** The share of its time that the loop spends on reads, 0 to 100. */
+    int load() {
+        return (int) Math.min(100, busyNanos.perSecond() / 1e7);
+    }
+
+    public void tick(long nowNanos) {
+        busyNanos.update(nowNanos);
+        unpark();
+    }
+
+    private void unpark() {
+        List.copyOf(parked).forEach(ready::add);
+        parked.clear();
+        runSoon();
+    }
+
+    private void runSoon() {
+        if (!scheduled && !ready.isEmpty()) {
+            scheduled = true;
+            loop.execute(this::runSlice);
+        }
+    }
+
+    private void runSlice() {
+        long start = loop.nanos();
+        long now = start;
+        while (!ready.isEmpty() && now - start < SLICE_NANOS) {
+            Waiting next = ready.remove();
+            long waited = now - next.arrivedNanos;
+            Message.Builder reply = next.read.run(now, waited, waited < MAX_LOAD_WAIT_NANOS);
+            if (reply == null) {
+                services.counters().count(QUERIES_WAITED);
+                parked.add(next);
+            } else {
+                next.reply.accept(reply);
+            }
+            long end = loop.nanos();
+            meanNanos += (Math.min(end - now, 4 * SLICE_NANOS) - meanNanos) / 256;
+            now = end;
+        }
+        busyNanos.add((double) (now - start));
+        scheduled = false;
+        runSoon();
+    }
+}

@@ -1,0 +1,166 @@
+package dev.meander.server.ground;
+
+import static dev.meander.server.base.Counters.Event.FETCHES;
+import static dev.meander.server.base.Counters.Event.NOTES_SENT;
+import static dev.meander.server.base.Counters.Event.QUERIES;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Box;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.index.Searcher;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Failure;
+import dev.meander.wire.FetchReply;
+import dev.meander.wire.FetchRequest;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.Message;
+import dev.meander.wire.Place;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
+import dev.meander.wire.WireBox;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries and fetches from the replicas here that hold a lease, all read at one instant. */
+public final class QueryService {
+    private static final int MAX_LIMIT = 10_000;
+    private static final int MAX_FETCH_BYTES = 1 << 20;
+    /** The share of the retention that a window may use; the rest covers the difference between clocks' rates. */
+    private static final double USABLE_RETENTION = 0.9;
+
+    private final Services services;
+    private final Replicas replicas;
+    private final QueryQueue queue;
+    private final Searcher searcher = new Searcher();
+
+    public QueryService(Services services, Replicas replicas, QueryQueue queue) {
+        this.services = services;
+        this.replicas = replicas;
+        this.queue = queue;
+    }
+
+    public void query(QueryRequest request, Consumer<Message.Builder> reply) {
+        Area area;
+        try {
+            area = areaOf(request);
+        } catch (IllegalArgumentException e) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
+            return;
+        }
+        queue.submit((now, waited, mayWait) -> search(request, area, now, waited, mayWait), reply);
+    }
+
+    public void fetch(FetchRequest request, Consumer<Message.Builder> reply) {
+        if (request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
+            queue.submit((now, waited, mayWait) -> fetch(request, now, mayWait), reply);
+        } else {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "malformed layer or id"));
+        }
+    }
+
+    private static Area areaOf(QueryRequest request) {
+        if (request.getLimit() < 0 || request.getLimit() > (request.hasBox() ? 0 : MAX_LIMIT)) {
+            throw new IllegalArgumentException("a limit needs a circle, and may be at most " + MAX_LIMIT);
+        }
+        if (request.getWindowMicros() < 0 || request.getWindowMicros() > Long.MAX_VALUE / 2000) {
+            throw new IllegalArgumentException("the window is out of range");
+        }
+        WireBox box = request.getBox();
+        return request.hasBox()
+                ? new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast())
+                : new Circle(request.getLat(), request.getLon(), request.getRadiusM());
+    }
+
+    private Message.@Nullable Builder search(
+            QueryRequest request, Area area, long nowNanos, long waitedNanos, boolean mayWait) {
+        LeasedGround ground = new LeasedGround(replicas, request, nowNanos);
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        double radius = searcher.search(request, area, ground, reply);
+        if (ground.metColdRange() && mayWait) {
+            return null;
+        }
+        Area searched =
+                area instanceof Circle circle && radius < circle.radiusMeters() ? circle.withRadius(radius) : area;
+        if (request.getWindowMicros() > 0) {
+            long windowNanos = request.getWindowMicros() * 1000 + waitedNanos;
+            for (Replica replica : ground.used()) {
+                if (windowNanos > replica.retentionNanos() * USABLE_RETENTION) {
+                    return Wire.failed(
+                            Failure.Code.UNAVAILABLE,
+                            "the query has run for longer than range " + replica.id() + " keeps its notes of moves");
+                }
+            }
+            addNotes(request, searched, ground, nowNanos - windowNanos, reply);
+            reply.setWindowMicros(windowNanos / 1000);
+        }
+        if (!reply.getPageFull()) {
+            ground.addHints(services.map(), searched, reply);
+        }
+        double micros = (services.loop().nanos() - nowNanos) / 1e3;
+        ground.used()
+                .forEach(replica -> replica.recordRead(micros / ground.used().size()));
+        services.counters().count(QUERIES);
+        return Message.newBuilder().setQueryReply(reply.setLoad(queue.load()));
+    }
+
+    /** The recent moves from the answered ground to some other part of the area. */
+    private void addNotes(
+            QueryRequest request, Area area, LeasedGround ground, long sinceNanos, QueryReply.Builder reply) {
+        SpanSet answered = new SpanSet();
+        for (Replica replica : ground.used()) {
+            ((GroundState) replica.state()).forEachNoteSince(sinceNanos, note -> {
+                if (answered.isEmpty()) {
+                    reply.getAnsweredList().forEach(span -> answered.add(Wire.span(span)));
+                }
+                if (!note.deleted
+                        && !answered.contains(note.name.groundKey(note.toCell))
+                        && answered.contains(note.key())
+                        && area.contains(note.toLat, note.toLon)
+                        && area.contains(note.fromLat, note.fromLon)
+                        && (request.getLayersCount() == 0
+                                || request.getLayersList().contains(note.name.layer()))) {
+                    reply.addNotes(note.toWire().setName(note.name.toWire()));
+                    services.counters().count(NOTES_SENT);
+                }
+            });
+        }
+    }
+
+    private Message.@Nullable Builder fetch(FetchRequest request, long nowNanos, boolean mayWait) {
+        FetchReply.Builder reply = FetchReply.newBuilder();
+        int bytes = 0;
+        for (Place place : request.getPlacesList()) {
+            ItemName name = ItemName.of(place.getName());
+            Key key = name.groundKey(place.getCell());
+            Replica replica = Span.GROUND.contains(key) ? replicas.owning(key) : null;
+            boolean leased = replica != null && replica.kind() == RangeKind.GROUND && replica.mayAnswer(nowNanos);
+            Fetched fetched;
+            if (replica != null && leased && replica.use(nowNanos)) {
+                fetched = ((GroundState) replica.state()).fetch(place.getCell(), name);
+
+            } else if (leased && mayWait) {
+                if (reply.getResultsCount() == 0) {
+                    return null;
+                }
+                break;
+            } else {
+                fetched = Fetched.newBuilder().setFailure(replicas.notHere(key)).build();
+            }
+            reply.addResults(fetched);
+            bytes += fetched.getSerializedSize();
+            if (bytes > MAX_FETCH_BYTES) {
+                break;
+            }
+        }
+        services.counters().count(FETCHES);
+        return Message.newBuilder().setFetchReply(reply);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.meander.server.home;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a home knows of one name: the item's cell and version, and a receipt for each client that has written it lately.
+ * Stored as those numbers in that order, big-endian.
+ */
+public record HomeRow(long cell, long version, List<Receipt> receipts) {
+    /** The cell of an item that does not exist. Its row stays only while it has receipts. */
+    public static final long NOWHERE = -1;
+
+    public static final HomeRow ABSENT = new HomeRow(NOWHERE, 0, List.of());
+    static final int FIXED_BYTES = 16;
+
+    private static final int RECEIPT_BYTES = 25;
+    private static final int EXISTED = 1;
+    private static final int CONFLICT = 2;
+
+    /** A client's last write of this name and how it went. It expires when its home has forgotten its version. */
+    public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {}
+
+    public static HomeRow decode(ByteBuffer bytes) {
+        long cell = bytes.getLong();
+        long version = bytes.getLong();
+        List<Receipt> receipts = new ArrayList<>(bytes.remaining() / RECEIPT_BYTES);
+        while (bytes.hasRemaining()) {
+            int flags = bytes.get();
+            receipts.add(new Receipt(
+                    bytes.getLong(),
+                    bytes.getLong(),
+                    bytes.getLong(),
+                    (flags & EXISTED) != 0,
+                    (flags & CONFLICT) != 0));
+        }
+        return new HomeRow(cell, version, receipts);
+    }
+
+    byte[] encode() {
+        ByteBuffer bytes = ByteBuffer.allocate(FIXED_BYTES + receipts.size() * RECEIPT_BYTES)
+                .putLong(cell)
+                .putLong(version);
+        for (Receipt receipt : receipts) {
+            bytes.put((byte) ((receipt.existed ? EXISTED : 0) | (receipt.conflict ? CONFLICT : 0)))
+                    .putLong(receipt.client)
+                    .putLong(receipt.stamp)
+                    .putLong(receipt.version);
+        }
+        return bytes.array();
+    }
+
+    public boolean exists() {
+        return cell != NOWHERE;
+    }
+
+    @Nullable
+    Receipt receiptOf(long client, long forgotten) {
+        for (Receipt receipt : receipts) {
+            if (receipt.client == client && receipt.version > forgotten) {
+                return receipt;
+            }
+        }
+        return null;
+    }
+
+    /** The receipts that have not expired, with {@code newest}, if given, in place of its client's last. */
+    List<Receipt> liveReceipts(long forgotten, @Nullable Receipt newest) {
+        List<Receipt> live = new ArrayList<>(receipts.size() + 1);
+        for (Receipt receipt : receipts) {
+            if (receipt.version > forgotten && (newest == null || receipt.client != newest.client)) {
+                live.add(receipt);
+            }
+        }
+        if (newest != null) {
+            live.add(newest);
+        }
+        return live;
+    }
+}

@@ -1,0 +1,308 @@
+package dev.meander.server.home;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.home.HomeRow.Receipt;
+import dev.meander.server.range.RangeState;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.Place;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
+public final class HomeState implements RangeState {
+    private static final int SWEEP_PAGES = 300;
+    private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
+    private static final Decision STALE =
+            refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
+
+    /** What became of one logged write. With a change, the result holds only once the ground has followed it. */
+    record Decision(WriteResult result, @Nullable Change change, boolean repeated) {}
+
+    private Span span;
+    private @Nullable HomeTable table;
+    private final Map<ItemName, Change> pending = new LinkedHashMap<>();
+    private long items;
+    private long bytes;
+    private long highestVersion;
+    /** Receipts up to this version have expired, so a write stamped below it may be a repeat that nobody can tell. */
+    private long forgotten;
+
+    private long sweptFor;
+    private long sweepAt = Long.MAX_VALUE;
+
+    public HomeState(Span span, RangeMeta meta) {
+        this.span = span;
+        this.items = meta.getItems();
+        this.bytes = meta.getBytes();
+        this.highestVersion = meta.getMark();
+        this.forgotten = meta.getForgotten();
+        meta.getPendingList().forEach(change -> pending.put(ItemName.of(change.getName()), change));
+    }
+
+    HomeTable table() {
+        return requireNonNull(table, "not resident");
+    }
+
+    /** The changes that are logged but not logged as done. A view. */
+    Map<ItemName, Change> pending() {
+        return pending;
+    }
+
+    long highestVersion() {
+        return highestVersion;
+    }
+
+    /** Returns a decision for each of the batch's {@code again}, then for each of its writes. */
+    @Override
+    public @Nullable Object apply(Command command, Changes changes) {
+        if (command.hasForget()) {
+            forgotten = Math.max(forgotten, command.getForget());
+            return null;
+        }
+        HomeBatch batch = command.getHome();
+        for (Place done : batch.getDoneList()) {
+            pending.computeIfPresent(
+                    ItemName.of(done.getName()),
+                    (name, change) -> change.getVersion() == done.getVersion() ? null : change);
+        }
+        List<Decision> decisions = new ArrayList<>(batch.getAgainCount() + batch.getWritesCount());
+        for (Place again : batch.getAgainList()) {
+            decisions.add(renumber(again, batch.getClock(), changes));
+        }
+        for (int i = 0; i < batch.getWritesCount(); i++) {
+            decisions.add(decide(batch.getWrites(i), batch.getCells(i), batch.getClock(), changes));
+        }
+        return decisions.toArray(Decision[]::new);
+    }
+
+    private Decision decide(Write write, long cell, long clock, Changes changes) {
+        ItemName name = ItemName.of(write.getName());
+        if (!span.contains(name.homeKey()) || pending.containsKey(name)) {
+            return MISROUTED;
+        }
+        HomeRow row = table().get(name);
+        Receipt last = row.receiptOf(write.getClient(), forgotten);
+        if (last != null && last.stamp() == write.getStamp()) {
+            return new Decision(result(last), null, true);
+        }
+        // A write's version is above its stamp, so any write whose receipt has expired fails the second test.
+        if ((last != null && write.getStamp() < last.stamp()) || write.getStamp() < forgotten) {
+            return STALE;
+        }
+        long version = nextVersion(Math.max(clock, write.getStamp() + 1));
+        boolean conflict = (write.getIfAbsent() && row.exists())
+                || (write.getIfPresent() && !row.exists())
+                || (write.getIfVersion() != 0 && (!row.exists() || row.version() != write.getIfVersion()));
+        // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
+        Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, row.exists(), conflict);
+        List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
+        if (conflict || (write.getDelete() && !row.exists())) {
+            store(name, row, new HomeRow(row.cell(), row.version(), receipts), changes);
+            return new Decision(result(receipt), null, false);
+        }
+        long to = write.getDelete() ? HomeRow.NOWHERE : cell;
+        Change.Builder change = Change.newBuilder().setName(write.getName()).setVersion(version);
+        if (write.getDelete()) {
+            change.setDeleted(true);
+        } else {
+            change.setArrive(true)
+                    .setCell(cell)
+                    .setLat(write.getLat())
+                    .setLon(write.getLon())
+                    .setValue(write.getValue());
+        }
+        if (row.exists() && row.cell() != to) {
+            change.setOrigin(row.cell());
+        }
+        Change logged = change.build();
+        pending.put(name, logged);
+        store(name, row, new HomeRow(to, version, receipts), changes);
+        return new Decision(result(receipt), logged, false);
+    }
+
+    /** Gives a change that met a floor a newer version. */
+    private Decision renumber(Place again, long clock, Changes changes) {
+        ItemName name = ItemName.of(again.getName());
+        Change old = pending.get(name);
+        if (old == null || old.getVersion() != again.getVersion()) {
+            return MISROUTED;
+        }
+        long version = nextVersion(clock);
+        Change change = old.toBuilder().setVersion(version).build();
+        pending.put(name, change);
+        HomeRow row = table().get(name);
+        List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
+                .map(r -> r.version() == old.getVersion()
+                        ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
+                        : r)
+                .toList();
+        store(name, row, new HomeRow(row.cell(), version, receipts), changes);
+        return new Decision(WriteResult.getDefaultInstance(), change, false);
+    }
+
+    private long nextVersion(long atLeast) {
+        highestVersion = Math.max(highestVersion + 1, atLeast);
+        return highestVersion;
+    }
+
+    private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
+        int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
+        items += grown;
+        bytes += (long) grown * name.bytes().length;
+        byte[] value = row.encode();
+        Key key = name.homeKey();
+        table().put(key.cell(), name.bytes(), value);
+        changes.putRow(key, name.bytes(), value);
+    }
+
+    private static WriteResult result(Receipt receipt) {
+        WriteResult.Builder result = WriteResult.newBuilder().setExisted(receipt.existed());
+        if (receipt.conflict()) {
+            String found = receipt.existed()
+                    ? "the item exists, and not as the condition requires"
+                    : "the item does not exist";
+            return result.setFailure(Wire.failure(Failure.Code.CONFLICT, found)).build();
+        }
+        return result.setVersion(receipt.version()).build();
+    }
+
+    private static Decision refusal(Failure.Code code, String message) {
+        return new Decision(
+                WriteResult.newBuilder().setFailure(Wire.failure(code, message)).build(), null, false);
+    }
+
+    @Override
+    public void tidy(Changes changes) {
+        if (table == null) {
+            return;
+        }
+        if (sweepAt >= span.end().cell() && sweptFor < forgotten) {
+            sweptFor = forgotten;
+            sweepAt = span.start().cell();
+        }
+        for (int i = 0; i < SWEEP_PAGES && sweepAt < span.end().cell(); i++) {
+            sweepAt = table.sweep(sweepAt, forgotten, changes);
+        }
+    }
+
+    @Override
+    public RangeMeta meta() {
+        return RangeMeta.newBuilder()
+                .setItems(items)
+                .setBytes(bytes)
+                .setMark(highestVersion)
+                .setForgotten(forgotten)
+                .addAllPending(pending.values())
+                .build();
+    }
+
+    @Override
+    public long items() {
+        return items;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public boolean resident() {
+        return table != null;
+    }
+
+    @Override
+    public Loader loader() {
+        HomeTable loaded = new HomeTable(span.start().cell(), span.end().cell());
+        long rows = items;
+        long expired = forgotten;
+        return new Loader() {
+            boolean sized;
+
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                if (!sized) {
+                    sized = true;
+                    loaded.presize(rows);
+                }
+                HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
+                // The row of a deleted item keeps its receipts, so that the sweep comes to delete it from the disk.
+                loaded.put(
+                        key.cell(),
+                        name,
+                        row.exists()
+                                ? new HomeRow(row.cell(), row.version(), row.liveReceipts(expired, null)).encode()
+                                : value);
+            }
+
+            @Override
+            public void install() {
+                table = loaded;
+                sweptFor = 0;
+            }
+        };
+    }
+
+    @Override
+    public void evict() {
+        table = null;
+    }
+
+    @Override
+    public long memoryBytes() {
+        return table == null ? 0 : table.memoryBytes();
+    }
+
+    @Override
+    public RangeState splitOff(Key from) {
+        HomeTable moved = table().splitOff(from.cell());
+        long[] totals = moved.count();
+        RangeMeta meta = meta().toBuilder()
+                .setItems(totals[0])
+                .setBytes(totals[1])
+                .clearPending()
+                .addAllPending(pending.entrySet().stream()
+                        .filter(entry -> !entry.getKey().homeKey().isBefore(from))
+                        .map(Map.Entry::getValue)
+                        .toList())
+                .build();
+        HomeState right = new HomeState(new Span(from, span.end()), meta);
+        right.table = moved;
+        pending.keySet().removeAll(right.pending.keySet());
+        items -= totals[0];
+        bytes -= totals[1];
+        span = new Span(span.start(), from);
+        return right;
+    }
+
+    /** Hashes are even, so equal widths make equal parts. */
+    @Override
+    public List<Key> quantiles(int parts) {
+        long width = (span.end().cell() - span.start().cell()) / parts;
+        return IntStream.range(1, parts)
+                .mapToObj(i -> new Key(span.start().cell() + i * width, 0))
+                .toList();
+    }
+
+    @Override
+    public long unforgottenMark() {
+        return highestVersion > forgotten ? highestVersion : 0;
+    }
+}

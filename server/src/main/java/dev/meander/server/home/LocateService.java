@@ -1,0 +1,96 @@
+package dev.meander.server.home;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.ground.QueryQueue;
+import dev.meander.server.range.Leadership;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Change;
+import dev.meander.wire.Failure;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.Place;
+import dev.meander.wire.WireItem;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Says where items are, from a home's leader that has confirmed its lead since the request came. */
+public final class LocateService {
+    private static final int PAGE_ITEMS = 2000;
+
+    private final Replicas replicas;
+    private final QueryQueue queue;
+
+    public LocateService(Replicas replicas, QueryQueue queue) {
+        this.replicas = replicas;
+        this.queue = queue;
+    }
+
+    public void handle(LocateRequest request, Consumer<Message.Builder> reply) {
+        ItemName name = ItemName.isWellFormed(request.getName()) ? ItemName.of(request.getName()) : null;
+        Key key = name != null ? name.homeKey() : new Key(request.getFrom().getCell(), 0);
+        if (!Span.HOMES.contains(key) || (name == null && !request.getName().isEmpty())) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "malformed layer, id or home key"));
+            return;
+        }
+        Replica home = replicas.owning(key);
+        Leadership leader = home == null ? null : home.leadership().orElse(null);
+        if (home == null || leader == null) {
+            reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
+            return;
+        }
+        leader.confirm(
+                () -> queue.submit((now, waited, mayWait) -> read(home, key, name, now, mayWait), reply),
+                () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
+    }
+
+    private Message.@Nullable Builder read(
+            Replica home, Key key, @Nullable ItemName name, long nowNanos, boolean mayWait) {
+        if (!home.span().contains(key) || home.leadership().isEmpty() || !home.replicated()) {
+            return Message.newBuilder().setFailure(replicas.notHere(key));
+        }
+        if (!home.use(nowNanos)) {
+            return mayWait ? null : Message.newBuilder().setFailure(replicas.notHere(key));
+        }
+        HomeState state = (HomeState) home.state();
+        LocateReply.Builder reply = LocateReply.newBuilder();
+        if (name != null) {
+            add(state, name.bytes(), state.table().get(name), reply);
+        } else {
+            long next = key.cell();
+            // Items on their way carry their values, so those end a page early.
+            while (next < home.span().end().cell()
+                    && reply.getPlacesCount() < PAGE_ITEMS
+                    && reply.getArrivingCount() < 4) {
+                next = state.table().list(next, (listed, row) -> add(state, listed, row, reply));
+            }
+            reply.setNext(Wire.of(new Key(next, 0)));
+        }
+        return Message.newBuilder().setLocateReply(reply);
+    }
+
+    private static void add(HomeState state, byte[] name, HomeRow row, LocateReply.Builder reply) {
+        if (!row.exists()) {
+            return;
+        }
+        Change pending = state.pending().isEmpty() ? null : state.pending().get(new ItemName(name));
+        if (pending == null) {
+            reply.addPlaces(Place.newBuilder()
+                    .setName(UnsafeByteOperations.unsafeWrap(name))
+                    .setCell(row.cell())
+                    .setVersion(row.version()));
+        } else {
+            reply.addArriving(WireItem.newBuilder()
+                    .setName(pending.getName())
+                    .setLat(pending.getLat())
+                    .setLon(pending.getLon())
+                    .setValue(pending.getValue())
+                    .setVersion(pending.getVersion()));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package dev.meander.server.home;
+
+import static dev.meander.server.base.Counters.Event.WRITES;
+import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
+import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
+
+import dev.meander.geo.Geo;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.range.Leadership;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteReply;
+import dev.meander.wire.WriteRequest;
+import dev.meander.wire.WriteResult;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and admits clients' writes, and hands each to the leader of its home. */
+public final class WriteService {
+    private static final long MAX_PENDING_BYTES = 64 << 20;
+    /** A stamp moves the version clock, so one from the far future could use up the versions. */
+    private static final long MAX_STAMP_LEAD_MICROS = 100L * 365 * 24 * 3600 * 1_000_000;
+
+    private final Services services;
+    private final Replicas replicas;
+    private final GroundCaller ground;
+    private final long maxPending;
+    private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
+    private long pending;
+    private long pendingBytes;
+
+    public WriteService(Services services, Replicas replicas, StepService steps) {
+        this.services = services;
+        this.replicas = replicas;
+        this.ground = new GroundCaller(services, replicas, steps);
+        this.maxPending = services.settings().get(Setting.WRITES_MAX_PENDING);
+        replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
+                .filter(HomeLeader::isCurrent)
+                .forEach(HomeLeader::proceed));
+    }
+
+    public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
+        Outcomes outcomes = new Outcomes(request.getWritesCount(), reply);
+        for (int i = 0; i < request.getWritesCount(); i++) {
+            Write write = request.getWrites(i);
+            Failure refusal = refusal(write);
+            if (refusal != null) {
+                outcomes.set(i, HomeLeader.failed(refusal));
+                continue;
+            }
+            ItemName name = ItemName.of(write.getName());
+            Replica home = replicas.owning(name.homeKey());
+            HomeLeader leader = home == null ? null : leaderOf(home);
+            if (leader == null) {
+                outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
+                continue;
+            }
+            int position = i;
+            int bytes = write.getValue().size();
+            pending++;
+            pendingBytes += bytes;
+            leader.submit(new HomeLeader.Request(name, write, result -> {
+                pending--;
+                pendingBytes -= bytes;
+                outcomes.set(position, result);
+            }));
+        }
+        outcomes.countDown();
+    }
+
+    public void tick(long nowNanos) {
+        for (HomeLeader leader : List.copyOf(leaders.values())) {
+            if (!leader.isCurrent()) {
+                leaders.values().remove(leader);
+                leader.end();
+            }
+        }
+        for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
+            HomeLeader leader = leaderOf(home);
+            if (leader != null) {
+                leader.tick(nowNanos);
+            }
+        }
+        ground.tick(nowNanos);
+    }
+
+    private @Nullable HomeLeader leaderOf(Replica home) {
+        HomeLeader leader = leaders.get(home.id());
+        if (leader != null && leader.isCurrent()) {
+            return leader;
+        }
+        if (leader != null) {
+            leaders.remove(home.id());
+            leader.end();
+        }
+        Leadership leadership = home.leadership().orElse(null);
+        if (leadership == null) {
+            return null;
+        }
+        leader = new HomeLeader(services, replicas, ground, home, leadership);
+        leaders.put(home.id(), leader);
+        leader.proceed();
+        return leader;
+    }
+
+    private @Nullable Failure refusal(Write write) {
+        if (!ItemName.isWellFormed(write.getName())) {
+            return Wire.failure(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512");
+        }
+        if (write.getValue().size() > ItemName.MAX_VALUE_BYTES) {
+            return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");
+        }
+        if (write.getClient() == 0 || write.getStamp() > services.clock().now() + MAX_STAMP_LEAD_MICROS) {
+            return Wire.failure(Failure.Code.INVALID, "a write needs a client id, and a stamp near the server's clock");
+        }
+        try {
+            Geo.checkPosition(write.getLat(), write.getLon());
+        } catch (IllegalArgumentException e) {
+            return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
+        }
+        if (pending >= maxPending || pendingBytes >= MAX_PENDING_BYTES) {
+            services.counters().count(WRITES_OVERLOADED);
+            return Wire.failure(Failure.Code.OVERLOADED, "the server has too many writes in progress");
+        }
+        return null;
+    }
+
+    /** Gathers the results of one request. */
+    private final class Outcomes {
+        final WriteResult[] results;
+        final Consumer<Message.Builder> reply;
+
+        @Nullable
+        Set<RangeHint> hinted;
+
+        int missing;
+
+        Outcomes(int count, Consumer<Message.Builder> reply) {
+            this.results = new WriteResult[count];
+            this.reply = reply;
+            this.missing = count + 1;
+        }
+
+        void set(int position, WriteResult result) {
+            services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
+            results[position] = result.getFailure().getHintsCount() == 0 ? result : withoutRepeatedHint(result);
+            countDown();
+        }
+
+        /** A hint is larger than most writes, and one copy in a reply is enough. */
+        WriteResult withoutRepeatedHint(WriteResult result) {
+            hinted = hinted == null ? new HashSet<>() : hinted;
+            return hinted.addAll(result.getFailure().getHintsList())
+                    ? result
+                    : HomeLeader.failed(
+                            result.getFailure().toBuilder().clearHints().build());
+        }
+
+        void countDown() {
+            if (--missing == 0) {
+                reply.accept(Message.newBuilder()
+                        .setWriteReply(WriteReply.newBuilder().addAllResults(List.of(results))));
+            }
+        }
+    }
+}

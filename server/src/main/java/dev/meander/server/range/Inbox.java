@@ -1,0 +1,116 @@
+package dev.meander.server.range;
+
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.range.Replica.Standing;
+import dev.meander.wire.Absent;
+import dev.meander.wire.Grant;
+import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.ReaderReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Hands each part of a peer's batch to the replica that it is for. */
+final class Inbox {
+    private static final long EARLY_NANOS = 1_000_000_000L;
+    private static final int MAX_EARLY_RANGES = 1024;
+    private static final int MAX_EARLY_MESSAGES = 4;
+
+    private record Early(long sinceNanos, List<RaftMessage> messages) {}
+
+    private final Replicas replicas;
+    /** A new range's first election often arrives a moment before the split has been applied and saved here. */
+    private final Map<Long, Early> early = new HashMap<>();
+
+    Inbox(Replicas replicas) {
+        this.replicas = replicas;
+    }
+
+    void deliver(PeerBatch batch) {
+        batch.getRaftList().forEach(this::deliver);
+        for (ReaderReport report : batch.getReportsList()) {
+            Replica replica = replicas.get(report.getRange());
+            if (replica != null && replica.raft().term() == report.getTerm()) {
+                replica.leadership().ifPresent(leader -> leader.receive(report));
+            }
+        }
+        for (Grant grant : batch.getGrantsList()) {
+            Replica replica = replicas.get(grant.getRange());
+            if (replica != null && replica.self() == grant.getTo()) {
+                replica.reader.receive(grant);
+            }
+        }
+        for (RangeHint hint : batch.getHintsList()) {
+            replicas.services.map().learn(hint);
+            Replica replica = replicas.get(hint.getRange().getId());
+            if (replica != null) {
+                replicas.removeIfGarbage(replica);
+            }
+        }
+        for (Absent absent : batch.getAbsentList()) {
+            Replica replica = replicas.get(absent.getRange());
+            // Without a leader any replica sends its copy: the absent one may be the missing vote.
+            if (replica != null && (replica.raft().isLeader() || replica.raft().leader() == 0)) {
+                replicas.snapshotSender.send(replica, absent.getReplica());
+            }
+        }
+        batch.getMergesList().forEach(signal -> Merger.receive(replicas, batch.getFrom(), signal));
+    }
+
+    private void deliver(RaftMessage message) {
+        Replica replica = replicas.get(message.getRange());
+        long sender = Ids.nodeOf(message.getFrom());
+        if (replica != null && replica.self() < message.getTo()) {
+            // This node has been added again, so the replica that it still holds was removed.
+            replicas.destroy(replica);
+            replica = null;
+        }
+        if (replica == null) {
+            if (!replicas.wasRemoved(message.getRange(), message.getTo())) {
+                keep(message);
+                replicas.peers
+                        .to(sender)
+                        .addAbsent(
+                                Absent.newBuilder().setRange(message.getRange()).setReplica(message.getTo()));
+            }
+        } else if (replica.self() == message.getTo()) {
+            if (replica.standing == Standing.ACTIVE) {
+                replica.receive(message);
+            } else {
+                keep(message);
+            }
+            if (message.getType() == RaftMessage.Type.PRE_VOTE
+                    && !Wire.isMember(replica.descriptor(), message.getFrom())) {
+                replicas.peers.to(sender).addHints(replica.hint());
+            }
+        }
+    }
+
+    private void keep(RaftMessage message) {
+        if (early.size() < MAX_EARLY_RANGES && message.getSerializedSize() < 4096) {
+            long now = replicas.services.loop().nanos();
+            List<RaftMessage> kept =
+                    early.computeIfAbsent(message.getRange(), range -> new Early(now, new ArrayList<>())).messages;
+            if (kept.size() < MAX_EARLY_MESSAGES) {
+                kept.add(message);
+            }
+        }
+    }
+
+    void redeliver(Replica replica) {
+        Early kept = early.remove(replica.id());
+        if (kept != null) {
+            kept.messages.stream()
+                    .filter(message -> message.getTo() == replica.self())
+                    .forEach(replica::receive);
+        }
+    }
+
+    void tick(long nowNanos) {
+        early.values().removeIf(kept -> nowNanos - kept.sinceNanos > EARLY_NANOS);
+    }
+}

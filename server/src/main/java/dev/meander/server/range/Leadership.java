@@ -1,0 +1,280 @@
+package dev.meander.server.range;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.raft.Raft;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.ReaderReport;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
+public final class Leadership {
+    private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
+    private static final class Proposal {
+        final long index;
+        final Command command;
+        final Consumer<@Nullable Object> complete;
+        final Runnable lost;
+
+        @Nullable
+        Object result;
+
+        Proposal(long index, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+            this.index = index;
+            this.command = command;
+            this.complete = complete;
+            this.lost = lost;
+        }
+    }
+
+    private record Confirmation(long round, long index, Runnable confirmed, Runnable lost) {}
+
+    final SplitPolicy splitPolicy;
+    final Merger merger;
+    final LogKeeper logKeeper;
+
+    private final Replica replica;
+    private final Raft raft;
+    private final Grants grants;
+    private final Mover mover;
+    private final Retention retention;
+    private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
+    private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
+    private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+    private long unappliedBytes;
+    /** The last entry that changes the descriptor. One is proposed only when the one before it has been applied. */
+    private long reshapeIndex;
+
+    private long reviewedGeneration;
+    private boolean reviewDue;
+
+    Leadership(Replica replica, long electedNanos) {
+        this.replica = replica;
+        this.raft = replica.raft();
+        this.grants = new Grants(replica, electedNanos);
+        this.mover = new Mover(replica, this);
+        this.merger = new Merger(replica, this);
+        this.splitPolicy = new SplitPolicy(replica);
+        this.retention = new Retention(replica, this);
+        this.logKeeper = new LogKeeper(replica);
+    }
+
+    /** Why no write should be proposed now, or null. */
+    public @Nullable Failure obstacle() {
+        String range = "range " + replica.id();
+        if (!replica.replicated()) {
+            return Wire.failure(Failure.Code.UNAVAILABLE, range + " has too few replicas to take writes");
+        }
+        if (!replica.replicas().persistence.hasRoom() || !majorityHasRoom()) {
+            return Wire.failure(Failure.Code.UNAVAILABLE, range + " takes no writes while its disks are full");
+        }
+        if (raft.transferring() || !raft.hasQuorum() || replica.descriptor().getFrozenInto() != 0) {
+            return replica.notLeader();
+        }
+        if (unappliedBytes > MAX_UNAPPLIED_BYTES) {
+            return Wire.failure(Failure.Code.OVERLOADED, range + " has too many writes in progress");
+        }
+        return null;
+    }
+
+    /**
+     * Logs the command. Unless this returns false, one callback runs later: {@code complete} with the result of applying
+     * it, or {@code lost} when this leader will never know.
+     */
+    public boolean propose(Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+        long index = raft.propose(command.toByteString());
+        if (index != 0) {
+            unapplied.add(new Proposal(index, command, complete, lost));
+            unappliedBytes += command.getSerializedSize();
+            replica.wake();
+        }
+        return index != 0;
+    }
+
+    /** Runs {@code confirmed} once a majority has shown that the applied state is at least as new as this call. */
+    public void confirm(Runnable confirmed, Runnable lost) {
+        confirmations.add(new Confirmation(raft.confirm(), raft.commit(), confirmed, lost));
+        replica.wake();
+    }
+
+    public long lastIndex() {
+        return raft.lastIndex();
+    }
+
+    public void recordWrite(Key key) {
+        splitPolicy.recordWrite(key);
+    }
+
+    public void execute(Order order) {
+        if (!isSteady()) {
+            return;
+        }
+        switch (order.getActionCase()) {
+            case MOVE -> mover.begin(order.getMove());
+            case SPLIT ->
+                split(order.getSplit().getKeysList().stream().map(Wire::key).toList());
+            case MERGE -> merger.begin(order.getMerge());
+            case LEAD -> handOver(order.getLead());
+            case ACTION_NOT_SET -> {}
+        }
+    }
+
+    /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
+    boolean handOver(long node) {
+        long best = 0;
+        for (long voter : replica.descriptor().getMembers().getVotersList()) {
+            boolean fit = voter != replica.self()
+                    && voter != replica.descriptor().getLeaving()
+                    && (node == 0 || Ids.nodeOf(voter) == node)
+                    && raft.isActive(voter)
+                    && !raft.needsSnapshot(voter)
+                    && replica.peers().canLead(Ids.nodeOf(voter));
+            if (fit && (best == 0 || raft.match(voter) > raft.match(best))) {
+                best = voter;
+            }
+        }
+        if (best != 0 && !raft.transferring()) {
+            raft.transferTo(best);
+            replica.wake();
+        }
+        return best != 0;
+    }
+
+    /** Whether a change of the descriptor may be proposed. */
+    boolean mayReshape() {
+        return replica.applied() >= reshapeIndex && !raft.transferring();
+    }
+
+    /** Whether a move, split or merge may begin. */
+    boolean isSteady() {
+        return mayReshape() && isSteady(replica.descriptor());
+    }
+
+    static boolean isSteady(RangeDescriptor range) {
+        return range.getJoining() == 0
+                && range.getLeaving() == 0
+                && range.getMembers().getLearnersCount() == 0
+                && range.getMembers().getOldVotersCount() == 0
+                && !range.hasMerge()
+                && range.getFrozenInto() == 0;
+    }
+
+    void reshape(Command command) {
+        if (propose(command, result -> {}, () -> {})) {
+            reshapeIndex = raft.lastIndex();
+        }
+    }
+
+    void changeMembers(Members.Builder members) {
+        reshapeIndex = Math.max(reshapeIndex, raft.proposeMembers(members.build()));
+        replica.wake();
+    }
+
+    void receive(ReaderReport report) {
+        grants.receive(report);
+        reviewDue |= report.getTicket() != 0
+                && !replica.descriptor().getReadersList().contains(report.getFrom());
+        replica.wake();
+    }
+
+    double readMicros() {
+        return grants.readMicros(replica.services().loop().nanos());
+    }
+
+    void tick(long nowNanos) {
+        grants.tick(nowNanos);
+        retention.tick(nowNanos, grants.complete());
+        logKeeper.tick(nowNanos);
+        splitPolicy.tick(nowNanos);
+        reviewDue = true;
+        if (!replica.replicas().persistence.hasRoom() || replica.peers().isStopping()) {
+            handOver(0);
+        } else if (isSteady()) {
+            split(splitPolicy.choose(nowNanos, grants.readMicros(nowNanos)));
+        }
+    }
+
+    /** Returns the index up to which the log is complete. */
+    long advance(long nowNanos) {
+        while (!confirmations.isEmpty()
+                && confirmations.element().round <= raft.confirmed()
+                && confirmations.element().index <= replica.applied()) {
+            confirmations.remove().confirmed.run();
+        }
+        long complete = grants.complete();
+        while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
+            Proposal proposal = incomplete.remove();
+            proposal.complete.accept(proposal.result);
+        }
+        if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
+            reviewDue = false;
+            reviewedGeneration = replica.descriptor().getGeneration();
+            review(nowNanos);
+        }
+        return complete;
+    }
+
+    /** Takes the next step of whatever the descriptor says is in progress, whichever leader began it. */
+    private void review(long nowNanos) {
+        RangeDescriptor range = replica.descriptor();
+        if (range.hasMerge()) {
+            merger.step(nowNanos);
+        }
+        // A merge applies only to the generations that it was agreed for.
+        boolean pinned = range.getFrozenInto() != 0
+                || (range.hasMerge() && !range.getMerge().getAbandoned());
+        if (pinned || !mayReshape()) {
+            return;
+        }
+        if (replica.kind() != RangeKind.GROUND || !grants.reviseReaders(nowNanos)) {
+            mover.step(nowNanos);
+        }
+    }
+
+    private void split(List<Key> keys) {
+        if (!keys.isEmpty() && replica.kind() != RangeKind.CONTROL && replica.replicated()) {
+            Reshaping.planSplit(replica, keys).ifPresent(this::reshape);
+        }
+    }
+
+    /** The command at this index if it was proposed here, which saves parsing it again. */
+    @Nullable
+    Command proposed(long index) {
+        Proposal next = unapplied.peek();
+        return next != null && next.index == index ? next.command : null;
+    }
+
+    void applied(long index, @Nullable Object result) {
+        if (proposed(index) != null) {
+            Proposal proposal = unapplied.remove();
+            unappliedBytes -= proposal.command.getSerializedSize();
+            proposal.result = result;
+            incomplete.add(proposal);
+        }
+    }
+
+    void end() {
+        incomplete.forEach(proposal -> proposal.lost.run());
+        unapplied.forEach(proposal -> proposal.lost.run());
+        confirmations.forEach(confirmation -> confirmation.lost.run());
+    }
+
+    private boolean majorityHasRoom() {
+        Members members = replica.descriptor().getMembers();
+        int full = 0;
+        for (int i = 0; i < members.getVotersCount(); i++) {
+            full += replica.peers().isFull(Ids.nodeOf(members.getVoters(i))) ? 1 : 0;
+        }
+        return 2 * full < members.getVotersCount();
+    }
+}

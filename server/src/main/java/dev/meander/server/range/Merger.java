@@ -1,0 +1,168 @@
+package dev.meander.server.range;
+
+import static dev.meander.server.base.Counters.Event.MERGES;
+import static dev.meander.server.base.Counters.Event.MERGES_ABANDONED;
+
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Command;
+import dev.meander.wire.MergeIntent;
+import dev.meander.wire.MergeSignal;
+import dev.meander.wire.RangeDescriptor;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Merges a ground range with its right neighbour on the same nodes. The left range logs its intent, which pins its
+ * members; the right range logs a freeze; once every node has that freeze on its disk, and so has stopped answering, the
+ * left range logs the merge. Otherwise it logs that it gives up, and only then thaws the right range.
+ */
+final class Merger {
+    private static final long PATIENCE_NANOS = 1_500_000_000L;
+
+    private final Replica left;
+    private final Leadership leadership;
+    private final Set<Long> frozenNodes = new HashSet<>();
+    private long generation;
+    private long beganNanos;
+
+    Merger(Replica left, Leadership leadership) {
+        this.left = left;
+        this.leadership = leadership;
+    }
+
+    void begin(long rightId) {
+        Replica right = left.replicas().get(rightId);
+        boolean fits = right != null
+                && left.kind() == RangeKind.GROUND
+                && right.kind() == RangeKind.GROUND
+                && right.span().start().equals(left.span().end())
+                && Leadership.isSteady(right.descriptor())
+                && nodes(right).equals(nodes(left))
+                && nodes(left).stream().allMatch(left.peers()::canLead);
+        if (right != null && fits) {
+            left.redescribe(left.descriptor().toBuilder()
+                    .setMerge(MergeIntent.newBuilder()
+                            .setRight(rightId)
+                            .setRightGeneration(right.descriptor().getGeneration())));
+        }
+    }
+
+    void step(long nowNanos) {
+        RangeDescriptor range = left.descriptor();
+        MergeIntent intent = range.getMerge();
+        if (intent.getAbandoned()) {
+            ClusterMap.Route right = left.services().map().route(left.span().end());
+            if (right != null
+                    && right.range().getGeneration() > intent.getRightGeneration()
+                    && right.range().getFrozenInto() != range.getId()) {
+                left.redescribe(range.toBuilder().clearMerge());
+            } else {
+                signal(MergeSignal.Kind.THAW);
+            }
+            return;
+        }
+        if (generation != range.getGeneration()) {
+            generation = range.getGeneration();
+            beganNanos = nowNanos;
+            frozenNodes.clear();
+        }
+        if (nowNanos - beganNanos > PATIENCE_NANOS) {
+            left.services().counters().count(MERGES_ABANDONED);
+            left.redescribe(range.toBuilder().setMerge(intent.toBuilder().setAbandoned(true)));
+        } else {
+            signal(MergeSignal.Kind.FREEZE);
+        }
+    }
+
+    private void frozenOn(long node, MergeSignal signal) {
+        RangeDescriptor range = left.descriptor();
+        if (signal.getLeftGeneration() != generation || generation != range.getGeneration()) {
+            return;
+        }
+        frozenNodes.add(node);
+        Replica right = left.replicas().get(range.getMerge().getRight());
+        if (right != null && frozenNodes.containsAll(nodes(left)) && leadership.mayReshape()) {
+            RangeDescriptor other = right.descriptor();
+            left.services().counters().count(MERGES);
+            leadership.reshape(Command.newBuilder()
+                    .setMerge(range.toBuilder()
+                            .clearMerge()
+                            .setSpan(range.getSpan().toBuilder()
+                                    .setEndCell(other.getSpan().getEndCell())
+                                    .setEndHash(other.getSpan().getEndHash()))
+                            .setGeneration(Math.max(range.getGeneration(), other.getGeneration()) + 1)
+                            .setSplits(range.getSplits() + other.getSplits())
+                            .setMoves(range.getMoves() + other.getMoves())
+                            .setMerges(range.getMerges() + other.getMerges() + 1))
+                    .build());
+        }
+    }
+
+    private void signal(MergeSignal.Kind kind) {
+        RangeDescriptor range = left.descriptor();
+        MergeSignal signal = MergeSignal.newBuilder()
+                .setKind(kind)
+                .setLeft(range.getId())
+                .setLeftGeneration(range.getGeneration())
+                .setRight(range.getMerge().getRight())
+                .setRightGeneration(range.getMerge().getRightGeneration())
+                .build();
+        nodes(left).forEach(node -> left.peers().to(node).addMerges(signal));
+    }
+
+    static void receive(Replicas replicas, long fromNode, MergeSignal signal) {
+        if (signal.getKind() == MergeSignal.Kind.FROZEN) {
+            Replica left = replicas.get(signal.getLeft());
+            if (left != null) {
+                left.leadership().ifPresent(leader -> leader.merger.frozenOn(fromNode, signal));
+            }
+            return;
+        }
+        Replica right = replicas.get(signal.getRight());
+        if (right == null) {
+            return;
+        }
+        RangeDescriptor range = right.descriptor();
+        boolean free = right.leadership().filter(Leadership::mayReshape).isPresent();
+        boolean untouched = range.getGeneration() == signal.getRightGeneration();
+        if (signal.getKind() == MergeSignal.Kind.FREEZE) {
+            if (free && untouched) {
+                right.redescribe(
+                        range.toBuilder().setFrozenInto(signal.getLeft()).setFrozenAt(signal.getLeftGeneration()));
+            }
+            reportFrozen(right);
+            return;
+        }
+        // A thaw of an untouched range still raises its generation, so that a late freeze finds it changed.
+        boolean frozen =
+                range.getFrozenInto() == signal.getLeft() && range.getGeneration() == signal.getRightGeneration() + 1;
+        if (free && (untouched || frozen)) {
+            right.redescribe(range.toBuilder().clearFrozenInto().clearFrozenAt());
+        }
+        right.peers().to(fromNode).addHints(right.hint());
+    }
+
+    /** Tells the absorbing range's leader, if this replica's freeze is on the disk. */
+    static void reportFrozen(Replica right) {
+        RangeDescriptor range = right.descriptor();
+        Replica left = right.replicas().get(range.getFrozenInto());
+        if (left != null && left.raft().leader() != 0 && right.savedGeneration == range.getGeneration()) {
+            right.peers()
+                    .to(Ids.nodeOf(left.raft().leader()))
+                    .addMerges(MergeSignal.newBuilder()
+                            .setKind(MergeSignal.Kind.FROZEN)
+                            .setLeft(left.id())
+                            .setLeftGeneration(range.getFrozenAt()));
+        }
+    }
+
+    private static Set<Long> nodes(Replica replica) {
+        Set<Long> nodes = new TreeSet<>();
+        Wire.replicas(replica.descriptor().getMembers()).forEach(member -> nodes.add(Ids.nodeOf(member)));
+        return nodes;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.meander.server.range;
+
+import static dev.meander.server.base.Counters.Event.CHECKPOINTS;
+import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
+
+import com.google.common.primitives.Longs;
+import dev.meander.geo.Span;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
+import dev.meander.wire.LogBatch;
+import dev.meander.wire.MapReply;
+import dev.meander.wire.NodeRecord;
+import dev.meander.wire.RaftState;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Writes one log for all ranges, and checkpoints. A checkpoint is a cut through the whole server between two tasks: the
+ * rows, and each changed replica with the part of its log that is not yet applied. So it retires all of the log before
+ * it, and a split, a merge or a snapshot reaches the disk wholly or not at all.
+ */
+public final class Persistence {
+    private static final long EARLY_CHECKPOINT_BYTES = 16 << 20;
+    private static final long BACKLOG_BYTES = 96 << 20;
+    private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
+
+    private final Replicas replicas;
+    private final Services services;
+    private final Disk disk;
+    private final List<Replica> changed = new ArrayList<>();
+    private Changes changes = new Changes();
+    private List<Runnable> onDurable = new ArrayList<>();
+    private LogBatch.Builder batch = LogBatch.newBuilder();
+    private List<Runnable> onSynced = new ArrayList<>();
+    private int batchBytes;
+    private long cluster;
+    private boolean identityChanged = true;
+    private List<Server> savedServers = List.of();
+    private long savedMapPosition;
+    private long checkpointNanos;
+    private int checkpointsInFlight;
+    private long bytesInFlight;
+
+    Persistence(Replicas replicas, Disk disk, NodeRecord saved) {
+        this.replicas = replicas;
+        this.services = replicas.services;
+        this.disk = disk;
+        this.cluster = saved.getCluster();
+    }
+
+    public long cluster() {
+        return cluster;
+    }
+
+    public void setCluster(long cluster) {
+        this.cluster = cluster;
+        identityChanged = true;
+    }
+
+    public boolean hasRoom() {
+        return disk.hasRoom();
+    }
+
+    /** Runs the task once everything so far is in a durable checkpoint. */
+    public void checkpointSoon(Runnable durable) {
+        if (onDurable.isEmpty()) {
+            services.loop().execute(this::checkpoint);
+        }
+        onDurable.add(durable);
+    }
+
+    /** What the next checkpoint will write. */
+    Changes changes() {
+        return changes;
+    }
+
+    /** While true, applying waits for the disk. */
+    boolean isBacklogged() {
+        return changes.bytes() + bytesInFlight > BACKLOG_BYTES;
+    }
+
+    void changed(Replica replica) {
+        if (!replica.unsaved) {
+            replica.unsaved = true;
+            changed.add(replica);
+        }
+    }
+
+    void removed(Replica replica) {
+        changes.deleteRecord(replica.id());
+        changes.putRecord(-replica.id(), Longs.toByteArray(replica.self()));
+    }
+
+    void log(Replica replica, RaftState change, Runnable synced) {
+        changed(replica);
+        batch.addRecords(LogBatch.Record.newBuilder().setRange(replica.id()).setChange(change));
+        onSynced.add(synced);
+        batchBytes += change.getSerializedSize();
+        if (batchBytes > MAX_LOG_BATCH_BYTES) {
+            flushLog();
+        }
+    }
+
+    void flushLog() {
+        if (!onSynced.isEmpty()) {
+            List<Runnable> callbacks = onSynced;
+            services.counters().count(LOG_BATCHES);
+            disk.append(batch.build().toByteArray(), () -> callbacks.forEach(Runnable::run));
+            batch = LogBatch.newBuilder();
+            onSynced = new ArrayList<>();
+            batchBytes = 0;
+        }
+    }
+
+    /** Reads the rows as they are now. Not to be called in the middle of applying an entry. */
+    <T extends Disk.RowReader> void read(Replica replica, T reader, Consumer<T> done) {
+        Span span = replica.span();
+        if (replica.unsaved) {
+            checkpoint();
+        }
+        disk.read(span, reader, done);
+    }
+
+    void tick(long nowNanos) {
+        boolean due = nowNanos - checkpointNanos >= services.settings().nanos(Setting.CHECKPOINT_MS);
+        if (checkpointsInFlight == 0 && (due || changes.bytes() > EARLY_CHECKPOINT_BYTES)) {
+            checkpoint();
+        }
+    }
+
+    private void checkpoint() {
+        flushLog();
+        checkpointNanos = services.loop().nanos();
+        List<Runnable> callbacks = new ArrayList<>();
+        for (Replica replica : changed) {
+            replica.unsaved = false;
+            if (replica.standing != Replica.Standing.REMOVED) {
+                long generation = replica.descriptor().getGeneration();
+                changes.putRecord(replica.id(), replica.record().toByteArray());
+                callbacks.add(() -> {
+                    replica.savedGeneration = generation;
+                    replica.wake();
+                });
+            }
+        }
+        changed.clear();
+        saveNode();
+        callbacks.addAll(onDurable);
+        onDurable = new ArrayList<>();
+        long bytes = changes.bytes();
+        if (bytes == 0 && callbacks.isEmpty()) {
+            return;
+        }
+        checkpointsInFlight++;
+        bytesInFlight += bytes;
+        services.counters().count(CHECKPOINTS);
+        disk.checkpoint(changes, () -> {
+            checkpointsInFlight--;
+            bytesInFlight -= bytes;
+            callbacks.forEach(Runnable::run);
+        });
+        changes = new Changes();
+    }
+
+    private void saveNode() {
+        if (replicas.witness.takeChanged() || identityChanged) {
+            identityChanged = false;
+            NodeRecord node = NodeRecord.newBuilder()
+                    .setFormat(SavedState.FORMAT)
+                    .setNode(services.node())
+                    .setCluster(cluster)
+                    .addAllSightings(replicas.witness.sightings())
+                    .build();
+            changes.putRecord(SavedState.NODE_RECORD, node.toByteArray());
+        }
+        if (savedMapPosition != services.map().position()) {
+            savedMapPosition = services.map().position();
+            List<Server> servers = services.map().servers();
+            if (!servers.equals(savedServers)) {
+                savedServers = servers;
+                changes.putRecord(
+                        SavedState.SERVERS_RECORD,
+                        MapReply.newBuilder().addAllServers(servers).build().toByteArray());
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.meander.server.range;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Command;
+import dev.meander.wire.RangeMeta;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a range replicates: ground, homes or the roster. Its meta is always in memory; its rows only while it is
+ * resident. It writes every change of a row to the next checkpoint as it makes it, so eviction costs nothing.
+ */
+public interface RangeState {
+    /** Makes the state, not resident, of the kind that the span belongs to. */
+    interface Factory {
+        RangeState create(Span span, RangeMeta meta);
+    }
+
+    /** Builds the rows' form in memory, away from the loop. */
+    interface Loader extends Disk.RowReader {
+        /** On the loop, after the last row: makes the state resident. */
+        void install();
+    }
+
+    RangeMeta meta();
+
+    long items();
+
+    long bytes();
+
+    boolean resident();
+
+    Loader loader();
+
+    void evict();
+
+    long memoryBytes();
+
+    /** Needs residence, and must give the same state on every replica. The result goes to the proposer. */
+    @Nullable
+    Object apply(Command command, Changes changes);
+
+    /** Needs residence. Moves the keys from {@code from} on into a new state. */
+    RangeState splitOff(Key from);
+
+    /** Needs residence. The keys that cut it into even parts. */
+    List<Key> quantiles(int parts);
+
+    /** The mark up to which everything present could in time be forgotten, or 0 if all has been. */
+    long unforgottenMark();
+
+    /** How far this replica has applied the log, and how far it now knows the log to be complete. */
+    default void progressed(long applied, long complete, long nowNanos) {}
+
+    /** A slice of work that no replica need do at the same time as another. */
+    default void tidy(Changes changes) {}
+}

@@ -1,0 +1,321 @@
+package dev.meander.server.range;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import dev.meander.server.range.Replica.Standing;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
+import dev.meander.wire.Message;
+import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftState;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.SnapshotChunk;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All the replicas on one server, which never overlap: their birth, their removal, and their turns to work. */
+public final class Replicas {
+    private static final int RENEWALS_PER_LEASE = 5;
+
+    final Services services;
+    final RangeState.Factory states;
+    final Persistence persistence;
+    final Witness witness;
+    final Peers peers;
+    final Residency residency;
+    final SnapshotSender snapshotSender;
+
+    private final SnapshotReceiver snapshotReceiver;
+    private final Inbox inbox;
+    private final Map<Long, Replica> byId = new HashMap<>();
+    private final TreeMap<Key, Replica> byStart = new TreeMap<>();
+    /** The last replica id of each range that has been removed from here, so that no late message revives it. */
+    private final Map<Long, Long> removed;
+
+    private final ArrayDeque<Replica> awake = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
+    private boolean flushScheduled;
+    private long ticks;
+
+    /** {@code staleDisk} is told when a peer proves that this disk has gone back in time. */
+    public Replicas(
+            Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> staleDisk) {
+        this.services = services;
+        this.states = states;
+        this.witness = new Witness(this, disk, saved.node(), staleDisk);
+        this.persistence = new Persistence(this, disk, saved.node());
+        this.peers = new Peers(this);
+        this.residency = new Residency(this);
+        this.snapshotSender = new SnapshotSender(this);
+        this.snapshotReceiver = new SnapshotReceiver(this);
+        this.inbox = new Inbox(this);
+        this.removed = saved.removed();
+        for (ReplicaRecord record : saved.replicas()) {
+            RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
+            Replica replica = add(new Replica(this, record, state, Standing.UNCONFIRMED));
+            replica.savedGeneration = record.getRange().getGeneration();
+            // The next checkpoint retires the log that this record was replayed from.
+            persistence.changed(replica);
+        }
+        witness.begin();
+    }
+
+    public Persistence persistence() {
+        return persistence;
+    }
+
+    public boolean confirmed() {
+        return witness.confirmed();
+    }
+
+    public @Nullable Replica get(long range) {
+        return byId.get(range);
+    }
+
+    /** In key order. A view. */
+    public Collection<Replica> all() {
+        return byStart.values();
+    }
+
+    public @Nullable Replica owning(Key key) {
+        Map.Entry<Key, Replica> entry = byStart.floorEntry(key);
+        return entry != null && entry.getValue().span().contains(key) ? entry.getValue() : null;
+    }
+
+    /** The first replica that ends after the key. */
+    public @Nullable Replica ceiling(Key key) {
+        Replica owner = owning(key);
+        Map.Entry<Key, Replica> next = owner == null ? byStart.higherEntry(key) : null;
+        return next == null ? owner : next.getValue();
+    }
+
+    /** In key order. A view. */
+    public Collection<Replica> overlapping(Span span) {
+        Replica first = owning(span.start());
+        return byStart.subMap(first == null ? span.start() : first.span().start(), span.end())
+                .values();
+    }
+
+    /** The answer to a request for a key that no replica here owns. */
+    public Failure notHere(Key key) {
+        Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, "the range is not on this server").toBuilder();
+        ClusterMap.Route route = services.map().route(key);
+        return (route == null ? failure : failure.addHints(route.hint())).build();
+    }
+
+    /** Makes one of a new cluster's first ranges, with this node as its only voter. */
+    public void found(Span span, RangeMeta meta) {
+        long self = Ids.replica(services.node(), 1);
+        RangeDescriptor range = RangeDescriptor.newBuilder()
+                .setId(Ids.newRange(services.loop().random()))
+                .setSpan(Wire.of(span))
+                .setGeneration(1)
+                .setMembers(Members.newBuilder().addVoters(self))
+                .setLeaseMs((int) services.settings().get(Setting.LEASE_MS))
+                .setRetentionMs((int) services.settings().get(Setting.RETENTION_MS))
+                .build();
+        create(newborn(range, self), states.create(span, meta), true);
+    }
+
+    public void receive(PeerBatch batch) {
+        if (peers.admit(batch)) {
+            inbox.deliver(batch);
+        }
+    }
+
+    public void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
+        snapshotReceiver.receive(chunk, reply);
+    }
+
+    /** From now on the replicas here hand over their leadership and let their leases go. */
+    public void beginStopping() {
+        peers.beginStopping();
+    }
+
+    /** Whether some range that could do without this server would still notice if it stopped now. */
+    public boolean isNeeded() {
+        return all().stream()
+                .filter(replica -> replica.raft().leader() != 0
+                        && replica.descriptor().getMembers().getVotersList().stream()
+                                .map(Ids::nodeOf)
+                                .anyMatch(node -> node != services.node() && peers.canLead(node)))
+                .anyMatch(replica -> replica.raft().isLeader()
+                        || replica.descriptor().getReadersList().contains(replica.self()));
+    }
+
+    /** Called when a range has been read into memory. */
+    public void onLoaded(Runnable listener) {
+        residency.onLoaded(listener);
+    }
+
+    /** Runs the task once the input already read has been handled, just before messages and the log are written. */
+    public void beforeFlush(Runnable task) {
+        beforeFlush.add(task);
+        flushSoon();
+    }
+
+    public void tick() {
+        long now = services.loop().nanos();
+        long leaseTicks =
+                services.settings().get(Setting.LEASE_MS) / services.settings().get(Setting.TICK_MS);
+        boolean renew = ticks++ % Math.max(1, leaseTicks / RENEWALS_PER_LEASE) == 0;
+        witness.tick(now);
+        for (Replica replica : List.copyOf(all())) {
+            if (replica.standing == Standing.UNCONFIRMED && witness.confirms(replica)) {
+                activate(replica);
+            }
+            if (replica.standing == Standing.ACTIVE) {
+                replica.tick(now, renew);
+            }
+            if (renew) {
+                removeIfGarbage(replica);
+            }
+        }
+        inbox.tick(now);
+        snapshotReceiver.tick(now);
+        residency.tick(now);
+        persistence.tick(now);
+        peers.tick(now);
+    }
+
+    /** The first state of a new range. Its log starts above zero, so a later member can only begin from a snapshot. */
+    static ReplicaRecord newborn(RangeDescriptor range, long self) {
+        return ReplicaRecord.newBuilder()
+                .setRange(range)
+                .setReplica(self)
+                .setRaft(RaftState.newBuilder().setTerm(1).setBaseIndex(1).setBaseTerm(1))
+                .build();
+    }
+
+    Replica create(ReplicaRecord record, RangeState state, boolean campaign) {
+        Replica replica = add(new Replica(this, record, state, Standing.UNSAVED));
+        activateOnceSaved(replica, () -> {
+            if (campaign) {
+                replica.raft().campaign();
+            }
+        });
+        return replica;
+    }
+
+    void activateOnceSaved(Replica replica, Runnable then) {
+        replica.standing = Standing.UNSAVED;
+        persistence.changed(replica);
+        persistence.checkpointSoon(() -> {
+            if (replica.standing == Standing.UNSAVED) {
+                activate(replica);
+                then.run();
+            }
+        });
+    }
+
+    boolean wasRemoved(long range, long replica) {
+        return replica <= removed.getOrDefault(range, 0L);
+    }
+
+    /** Removes the replica if the map proves that it has left its range, or its range has been absorbed. */
+    void removeIfGarbage(Replica replica) {
+        if (replica.standing != Standing.REMOVED && isSuperseded(replica.descriptor(), replica.self())) {
+            Replica left = get(replica.descriptor().getFrozenInto());
+            // A left neighbour that has yet to apply the merge needs these rows.
+            if (left == null
+                    || left.descriptor().getGeneration() > replica.descriptor().getFrozenAt()) {
+                destroy(replica);
+            }
+        }
+    }
+
+    boolean isSuperseded(RangeDescriptor range, long replica) {
+        ClusterMap.Route route = services.map().route(Wire.span(range).start());
+        return route != null
+                && route.range().getGeneration() >= range.getGeneration()
+                && (route.range().getId() != range.getId() || !Wire.isMember(route.range(), replica));
+    }
+
+    void destroy(Replica replica) {
+        services.counters().count(REPLICAS_REMOVED);
+        retire(replica);
+        persistence.changes().deleteRows(replica.span());
+    }
+
+    /** Removes the replica but not its rows. */
+    void retire(Replica replica) {
+        replica.standing = Standing.REMOVED;
+        byId.remove(replica.id());
+        byStart.remove(replica.span().start());
+        removed.put(replica.id(), replica.self());
+        residency.cancel(replica);
+        persistence.removed(replica);
+        replica.resign();
+    }
+
+    void wake(Replica replica) {
+        if (!replica.awake) {
+            replica.awake = true;
+            awake.add(replica);
+            flushSoon();
+        }
+    }
+
+    /** Lets other work in first. */
+    void wakeLater(Replica replica) {
+        services.loop().execute(replica::wake);
+    }
+
+    void flushSoon() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            services.loop().execute(this::flush);
+        }
+    }
+
+    private void flush() {
+        do {
+            while (!beforeFlush.isEmpty() || !awake.isEmpty()) {
+                while (!beforeFlush.isEmpty()) {
+                    beforeFlush.remove().run();
+                }
+                for (int n = awake.size(); n > 0; n--) {
+                    Replica replica = awake.remove();
+                    replica.awake = false;
+                    if (replica.standing == Standing.ACTIVE) {
+                        replica.advance();
+                    }
+                }
+            }
+        } while (peers.deliverToSelf(inbox));
+        flushScheduled = false;
+        persistence.flushLog();
+        peers.flush();
+    }
+
+    private Replica add(Replica replica) {
+        checkState(overlapping(replica.span()).isEmpty(), "range %s overlaps another replica", replica.id());
+        byId.put(replica.id(), replica);
+        byStart.put(replica.span().start(), replica);
+        services.map().learn(replica.hint());
+        return replica;
+    }
+
+    private void activate(Replica replica) {
+        replica.standing = Standing.ACTIVE;
+        replica.wake();
+        inbox.redeliver(replica);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.meander.server.range;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Command;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.SplitCommand;
+import java.util.List;
+import java.util.Optional;
+
+/** What a split or a merge does to the replicas on one server. No row moves: rows are stored by key, not by range. */
+final class Reshaping {
+    private static final int MAX_CUTS = 64;
+
+    private Reshaping() {}
+
+    /** The entry that cuts the range at those of the keys that lie inside it. */
+    static Optional<Command> planSplit(Replica replica, List<Key> keys) {
+        Span span = replica.span();
+        List<Key> inside = keys.stream()
+                .map(key -> replica.kind() == RangeKind.HOME ? new Key(key.cell(), 0) : key)
+                .filter(key -> span.start().isBefore(key) && key.isBefore(span.end()) && key.hash() >= 0)
+                .sorted()
+                .distinct()
+                .toList();
+        if (inside.isEmpty()) {
+            return Optional.empty();
+        }
+        int cuts = Math.min(inside.size(), MAX_CUTS);
+        RangeDescriptor range = replica.descriptor();
+        SplitCommand.Builder split = SplitCommand.newBuilder();
+        Key start = span.start();
+        for (int i = 0; i <= cuts; i++) {
+            Key end = i == cuts ? span.end() : inside.get((2 * i + 1) * inside.size() / (2 * cuts));
+            RangeDescriptor.Builder part =
+                    range.toBuilder().setSpan(Wire.of(new Span(start, end))).setGeneration(range.getGeneration() + 1);
+            if (i == 0) {
+                part.setSplits(range.getSplits() + cuts);
+            } else {
+                part.setId(Ids.newRange(replica.services().loop().random()))
+                        .clearSplits()
+                        .clearMerges()
+                        .clearMoves();
+            }
+            split.addParts(part);
+            start = end;
+        }
+        return Optional.of(Command.newBuilder().setSplit(split).build());
+    }
+
+    static void split(Replica parent, List<RangeDescriptor> parts) {
+        Replicas replicas = parent.replicas();
+        boolean leading = parent.raft().isLeader();
+        parent.describe(parts.getFirst());
+        for (RangeDescriptor part : parts.subList(1, parts.size()).reversed()) {
+            RangeState state = parent.state().splitOff(Wire.span(part).start());
+            if (replicas.wasRemoved(part.getId(), parent.self())) {
+                replicas.persistence.changes().deleteRows(Wire.span(part));
+                continue;
+            }
+            Replica child = replicas.create(Replicas.newborn(part, parent.self()), state, leading);
+            child.reader.lease.inherit(parent.reader.lease);
+            child.usedNanos = parent.usedNanos;
+        }
+    }
+
+    static void merge(Replica left, RangeDescriptor merged) {
+        Replicas replicas = left.replicas();
+        Replica right =
+                requireNonNull(replicas.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
+        checkState(right.descriptor().getFrozenInto() == left.id(), "range %s is not frozen", right.id());
+        RangeMeta a = left.state().meta();
+        RangeMeta b = right.state().meta();
+        boolean resident = left.state().resident() || right.state().resident();
+        replicas.retire(right);
+        left.describe(merged);
+        // Only cold ranges merge, so reading the rows again is cheaper than code that joins two indexes.
+        left.replaceState(replicas.states.create(
+                left.span(),
+                RangeMeta.newBuilder()
+                        .setItems(a.getItems() + b.getItems())
+                        .setBytes(a.getBytes() + b.getBytes())
+                        .setMark(Math.max(a.getMark(), b.getMark()))
+                        .setForgotten(Math.min(a.getForgotten(), b.getForgotten()))
+                        .setFloor(Math.max(a.getFloor(), b.getFloor()))
+                        .build()));
+        if (resident) {
+            left.use(left.services().loop().nanos());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package dev.meander.server.range;
+
+import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
+import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
+
+import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps ranges' rows in memory while they fit: loads on first use, fills up in the background, evicts the coldest. */
+final class Residency {
+    private static final int MAX_READS = 2;
+    private static final long MIN_IDLE_NANOS = 200_000_000L;
+    /** A guess at memory beyond ids and values, for rows that are not loaded yet. */
+    private static final int BYTES_PER_ITEM = 80;
+
+    private static final double FILL_TO = 0.8;
+
+    private final Replicas replicas;
+    private final Services services;
+    private final long budget;
+    /** Replicas that want their rows; with a loader once the read has begun, after which they must not apply. */
+    private final Map<Replica, RangeState.Loader> reading = new LinkedHashMap<>();
+
+    private final List<Replica> wanted = new ArrayList<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private int reads;
+    private long used;
+    private long logBytes;
+
+    Residency(Replicas replicas) {
+        this.replicas = replicas;
+        this.services = replicas.services;
+        long configured = services.settings().get(Setting.MEMORY_MB) << 20;
+        this.budget = configured > 0 ? configured : Runtime.getRuntime().maxMemory() / 2;
+    }
+
+    void onLoaded(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    boolean isLoading(Replica replica) {
+        return !reading.isEmpty() && reading.containsKey(replica);
+    }
+
+    boolean hasRoomForLogs() {
+        return logBytes < budget / 8;
+    }
+
+    void load(Replica replica) {
+        if (!isLoading(replica) && !wanted.contains(replica)) {
+            wanted.add(replica);
+            services.loop().execute(this::startReads);
+        }
+    }
+
+    void cancel(Replica replica) {
+        reading.remove(replica);
+        wanted.remove(replica);
+    }
+
+    void tick(long nowNanos) {
+        used = 0;
+        logBytes = 0;
+        for (Replica replica : replicas.all()) {
+            used += replica.state().memoryBytes();
+            logBytes += replica.raft().logBytes();
+        }
+        if (used > budget) {
+            evict(nowNanos);
+        }
+        fill();
+    }
+
+    private void fill() {
+        if (reads > 0 || !wanted.isEmpty()) {
+            return;
+        }
+        for (Replica replica : replicas.all()) {
+            RangeState state = replica.state();
+            if (!state.resident() && used + state.bytes() + state.items() * BYTES_PER_ITEM < budget * FILL_TO) {
+                load(replica);
+                return;
+            }
+        }
+    }
+
+    /** Ground goes first: writes fall evenly on all homes, so none of those is ever cold. */
+    private void evict(long nowNanos) {
+        List<Replica> coldestFirst = replicas.all().stream()
+                .filter(replica -> replica.state().memoryBytes() > 0 && nowNanos - replica.usedNanos > MIN_IDLE_NANOS)
+                .sorted(Comparator.comparing((Replica replica) ->
+                                replica.kind() == RangeKind.HOME && nowNanos - replica.usedNanos < 50 * MIN_IDLE_NANOS)
+                        .thenComparingLong(replica -> replica.usedNanos))
+                .toList();
+        for (int i = 0; i < coldestFirst.size() && used > budget; i++) {
+            RangeState state = coldestFirst.get(i).state();
+            used -= state.memoryBytes();
+            state.evict();
+            services.counters().count(RANGES_EVICTED);
+        }
+    }
+
+    private void startReads() {
+        while (reads < MAX_READS && !wanted.isEmpty()) {
+            Replica replica = wanted.removeFirst();
+            if (replica.state().resident() || replica.standing == Replica.Standing.REMOVED) {
+                continue;
+            }
+            RangeState.Loader loader = replica.state().loader();
+            reading.put(replica, loader);
+            reads++;
+            replicas.persistence.read(replica, loader, done -> finish(replica, done));
+        }
+    }
+
+    private void finish(Replica replica, RangeState.Loader loader) {
+        reads--;
+        if (reading.remove(replica, loader)) {
+            loader.install();
+            used += replica.state().memoryBytes();
+            if (replica.usedNanos != 0) {
+                replica.usedNanos = services.loop().nanos();
+            }
+            services.counters().count(RANGES_LOADED);
+            replica.wake();
+            listeners.forEach(Runnable::run);
+        }
+        startReads();
+        fill();
+    }
+}

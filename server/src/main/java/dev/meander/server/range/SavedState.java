@@ -1,0 +1,70 @@
+package dev.meander.server.range;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import dev.meander.protocol.Ids;
+import dev.meander.raft.Raft;
+import dev.meander.server.base.Protos;
+import dev.meander.storage.Disk;
+import dev.meander.wire.LogBatch;
+import dev.meander.wire.MapReply;
+import dev.meander.wire.NodeRecord;
+import dev.meander.wire.RaftState;
+import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a server finds on its disk, with the log replayed over the checkpoint. A replica's record has its range's id,
+ * and the mark that a removed one leaves has that id negated.
+ *
+ * @param removed the last replica id of each range that has left this server
+ */
+public record SavedState(NodeRecord node, MapReply servers, List<ReplicaRecord> replicas, Map<Long, Long> removed) {
+    static final int FORMAT = 1;
+    static final long NODE_RECORD = 1;
+    static final long SERVERS_RECORD = 2;
+
+    /** An empty disk is given a new node id. */
+    public static SavedState read(Disk disk, RandomGenerator random) {
+        Disk.Recovered recovered = disk.recover();
+        Map<Long, List<RaftState>> logged = new HashMap<>();
+        for (byte[] batch : recovered.batches()) {
+            for (LogBatch.Record record : Protos.parse(LogBatch.parser(), batch).getRecordsList()) {
+                logged.computeIfAbsent(record.getRange(), range -> new ArrayList<>())
+                        .add(record.getChange());
+            }
+        }
+        NodeRecord node = NodeRecord.newBuilder()
+                .setFormat(FORMAT)
+                .setNode(Ids.newNode(random))
+                .build();
+        MapReply servers = MapReply.getDefaultInstance();
+        List<ReplicaRecord> replicas = new ArrayList<>();
+        Map<Long, Long> removed = new HashMap<>();
+        for (Map.Entry<Long, byte[]> entry : recovered.records().entrySet()) {
+            long id = entry.getKey();
+            if (id == NODE_RECORD) {
+                node = Protos.parse(NodeRecord.parser(), entry.getValue());
+                checkState(
+                        node.getFormat() == FORMAT,
+                        "the data has format %s, and this version reads %s",
+                        node.getFormat(),
+                        FORMAT);
+            } else if (id == SERVERS_RECORD) {
+                servers = Protos.parse(MapReply.parser(), entry.getValue());
+            } else if (id < 0) {
+                removed.put(-id, Longs.fromByteArray(entry.getValue()));
+            } else {
+                ReplicaRecord record = Protos.parse(ReplicaRecord.parser(), entry.getValue());
+                RaftState raft = Raft.replay(record.getRaft(), logged.getOrDefault(id, List.of()));
+                replicas.add(record.toBuilder().setRaft(raft).build());
+            }
+        }
+        return new SavedState(node, servers, replicas, removed);
+    }
+}

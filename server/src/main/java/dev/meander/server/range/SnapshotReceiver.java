@@ -1,0 +1,141 @@
+package dev.meander.server.range;
+
+import static dev.meander.server.base.Counters.Event.SNAPSHOTS_INSTALLED;
+import static dev.meander.server.base.Counters.Event.SNAPSHOTS_OVERLAPPING;
+import static dev.meander.server.base.Counters.Event.SNAPSHOTS_OVER_MERGE;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replica.Standing;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.SnapshotChunk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes in copies of ranges. A copy is gathered in memory and installed in one checkpoint, so a crash never leaves a
+ * replica with less than it had acknowledged.
+ */
+final class SnapshotReceiver {
+    private static final int MAX_TRANSFERS = 3;
+    private static final long IDLE_NANOS = 6_000_000_000L;
+
+    private static final class Transfer {
+        final long range;
+        final Changes rows = new Changes();
+        int next = 1;
+        long heardNanos;
+
+        Transfer(long range, long nowNanos) {
+            this.range = range;
+            this.heardNanos = nowNanos;
+        }
+    }
+
+    private final Replicas replicas;
+    private final Services services;
+    private final Map<Long, Transfer> transfers = new HashMap<>();
+
+    SnapshotReceiver(Replicas replicas) {
+        this.replicas = replicas;
+        this.services = replicas.services;
+    }
+
+    void tick(long nowNanos) {
+        transfers.values().removeIf(transfer -> nowNanos - transfer.heardNanos > IDLE_NANOS);
+    }
+
+    void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
+        Runnable accept = () -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
+        Transfer transfer = transfers.remove(chunk.getTransfer());
+        String refusal = chunk.hasRecord() ? refusal(chunk.getRecord()) : null;
+        if (refusal == null && chunk.getNumber() == 0) {
+            long range = chunk.getRecord().getRange().getId();
+            transfers
+                    .values()
+                    .removeIf(other ->
+                            other.range == range && services.loop().nanos() - other.heardNanos > IDLE_NANOS / 6);
+            if (transfers.size() < MAX_TRANSFERS
+                    && !replicas.persistence.isBacklogged()
+                    && transfers.values().stream().noneMatch(other -> other.range == range)) {
+                transfers.put(
+                        chunk.getTransfer(), new Transfer(range, services.loop().nanos()));
+                accept.run();
+                return;
+            }
+        }
+        if (refusal != null || transfer == null || transfer.next++ != chunk.getNumber()) {
+            Failure hints =
+                    replicas.notHere(Wire.span(chunk.getRecord().getRange()).start());
+            reply.accept(
+                    Message.newBuilder().setFailure(hints.toBuilder().setMessage(refusal == null ? "busy" : refusal)));
+        } else if (chunk.hasRecord()) {
+            install(chunk.getRecord(), transfer.rows, accept);
+        } else {
+            SnapshotRows.unpack(chunk.getRows(), transfer.rows);
+            transfer.heardNanos = services.loop().nanos();
+            transfers.put(chunk.getTransfer(), transfer);
+            accept.run();
+        }
+    }
+
+    private @Nullable String refusal(ReplicaRecord record) {
+        RangeDescriptor range = record.getRange();
+        Replica existing = replicas.get(range.getId());
+        if (Ids.nodeOf(record.getReplica()) != services.node()
+                || replicas.wasRemoved(range.getId(), record.getReplica())
+                || replicas.isSuperseded(range, record.getReplica())) {
+            return "that replica is no more";
+        }
+        if (!replicas.confirmed() || !replicas.persistence.hasRoom()) {
+            return "this disk is not ready";
+        }
+        if (existing != null
+                && (existing.self() != record.getReplica()
+                        || existing.standing != Standing.ACTIVE
+                        || existing.raft().commit() >= record.getRaft().getBaseIndex())) {
+            return "the replica does not need this copy";
+        }
+        for (Replica other : replicas.overlapping(Wire.span(range))) {
+            if (other.id() != range.getId() && other.descriptor().getFrozenInto() != range.getId()) {
+                // Most often a parent that has yet to apply the split which will make this replica.
+                services.counters().count(SNAPSHOTS_OVERLAPPING);
+                return "another replica still holds those keys";
+            }
+        }
+        return null;
+    }
+
+    private void install(ReplicaRecord record, Changes rows, Runnable saved) {
+        Span span = Wire.span(record.getRange());
+        Replica replica = replicas.get(record.getRange().getId());
+        for (Replica other : List.copyOf(replicas.overlapping(span))) {
+            if (other.id() != record.getRange().getId()) {
+                services.counters().count(SNAPSHOTS_OVER_MERGE);
+                replicas.destroy(other);
+            }
+        }
+        RangeState state = replicas.states.create(span, record.getMeta());
+        Changes changes = replicas.persistence.changes();
+        if (replica == null) {
+            replicas.create(record, state, false);
+        } else {
+            changes.deleteRows(replica.span());
+            replica.restore(record, state);
+            replicas.activateOnceSaved(replica, () -> {});
+        }
+        changes.addAll(rows);
+        services.counters().count(SNAPSHOTS_INSTALLED);
+        replicas.persistence.checkpointSoon(saved);
+    }
+}

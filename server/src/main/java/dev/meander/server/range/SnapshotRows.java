@@ -1,0 +1,55 @@
+package dev.meander.server.range;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Key;
+import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A range's rows packed into the pieces of a snapshot. Each is a key, two lengths, a name and a value. */
+final class SnapshotRows implements Disk.RowReader {
+    private static final int HEADER_BYTES = 24;
+
+    private final int chunkBytes;
+    private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
+
+    SnapshotRows(int chunkBytes) {
+        this.chunkBytes = chunkBytes;
+    }
+
+    @Override
+    public void row(Key key, byte[] name, byte[] value) {
+        int size = HEADER_BYTES + name.length + value.length;
+        if (chunks.isEmpty() || chunks.getLast().remaining() < size) {
+            chunks.add(ByteBuffer.allocate(Math.max(size, chunkBytes)));
+        }
+        chunks.getLast()
+                .putLong(key.cell())
+                .putLong(key.hash())
+                .putInt(name.length)
+                .putInt(value.length)
+                .put(name)
+                .put(value);
+    }
+
+    /** Null after the last. */
+    @Nullable
+    ByteString nextChunk() {
+        ByteBuffer chunk = chunks.poll();
+        return chunk == null ? null : UnsafeByteOperations.unsafeWrap(chunk.flip());
+    }
+
+    static void unpack(ByteString chunk, Changes changes) {
+        ByteBuffer rows = chunk.asReadOnlyByteBuffer();
+        while (rows.hasRemaining()) {
+            Key key = new Key(rows.getLong(), rows.getLong());
+            byte[] name = new byte[rows.getInt()];
+            byte[] value = new byte[rows.getInt()];
+            rows.get(name).get(value);
+            changes.putRow(key, name, value);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.meander.server.range;
+
+import static dev.meander.server.base.Counters.Event.SNAPSHOTS_SENT;
+
+import com.google.protobuf.ByteString;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import dev.meander.wire.Message;
+import dev.meander.wire.RaftState;
+import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.SnapshotChunk;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Streams copies of ranges to replicas that the log cannot bring up to date, a few at a time and at a bounded rate. */
+final class SnapshotSender {
+    private static final int MAX_TRANSFERS = 2;
+    private static final long CHUNK_TIMEOUT_NANOS = 3_000_000_000L;
+    private static final long INSTALL_TIMEOUT_NANOS = 20_000_000_000L;
+    private static final long RETRY_NANOS = 200_000_000L;
+
+    private record Target(Replica replica, long member) {}
+
+    private final Services services;
+    private final Replicas replicas;
+    /** Queued, in transfer, or resting after one. */
+    private final Set<Target> busy = new HashSet<>();
+
+    private final LinkedHashSet<Target> queued = new LinkedHashSet<>();
+    private int transfers;
+    private long nextChunkNanos;
+
+    SnapshotSender(Replicas replicas) {
+        this.replicas = replicas;
+        this.services = replicas.services;
+    }
+
+    void send(Replica replica, long member) {
+        Target target = new Target(replica, member);
+        if (Wire.isMember(replica.descriptor(), member) && busy.add(target)) {
+            queued.add(target);
+            services.loop().execute(this::startTransfers);
+        }
+    }
+
+    private void startTransfers() {
+        while (transfers < MAX_TRANSFERS && !queued.isEmpty()) {
+            transfers++;
+            new Transfer(queued.removeFirst()).offer();
+        }
+    }
+
+    private final class Transfer {
+        final Target target;
+        final Replica replica;
+        final long id = services.loop().random().nextLong();
+        int number;
+
+        Transfer(Target target) {
+            this.target = target;
+            this.replica = target.replica;
+        }
+
+        /** The offer costs nothing, so a copy that would be refused is never read. */
+        void offer() {
+            call(SnapshotChunk.newBuilder().setRecord(header()), CHUNK_TIMEOUT_NANOS, this::read);
+        }
+
+        ReplicaRecord.Builder header() {
+            return ReplicaRecord.newBuilder()
+                    .setRange(replica.descriptor())
+                    .setReplica(target.member)
+                    .setRaft(RaftState.newBuilder()
+                            .setTerm(replica.raft().term())
+                            .setBaseIndex(replica.applied())
+                            .setBaseTerm(replica.appliedTerm()));
+        }
+
+        void read() {
+            if (replica.standing != Replica.Standing.ACTIVE) {
+                end();
+                return;
+            }
+            ReplicaRecord record = header().setMeta(replica.state().meta()).build();
+            replica.leadership().ifPresent(leader -> leader.logKeeper.pin(target.member, replica.applied()));
+            SnapshotRows rows = new SnapshotRows((int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
+            replicas.persistence.read(replica, rows, done -> sendNext(record, done));
+        }
+
+        void sendNext(ReplicaRecord record, SnapshotRows rows) {
+            ByteString chunk = rows.nextChunk();
+            if (chunk == null) {
+                call(SnapshotChunk.newBuilder().setRecord(record), INSTALL_TIMEOUT_NANOS, () -> installed(record));
+                return;
+            }
+            long now = services.loop().nanos();
+            long wait = Math.max(0, nextChunkNanos - now);
+            nextChunkNanos =
+                    now + wait + chunk.size() * 1000L / services.settings().get(Setting.SNAPSHOT_MB_PER_S);
+            services.loop()
+                    .schedule(
+                            wait,
+                            () -> call(
+                                    SnapshotChunk.newBuilder().setRows(chunk),
+                                    CHUNK_TIMEOUT_NANOS,
+                                    () -> sendNext(record, rows)));
+        }
+
+        void installed(ReplicaRecord record) {
+            services.counters().count(SNAPSHOTS_SENT);
+            if (replica.leadership().isPresent() && Wire.isMember(replica.descriptor(), target.member)) {
+                replica.raft().snapshotSent(target.member, record.getRaft().getBaseIndex());
+                replica.wake();
+            }
+            end();
+        }
+
+        void call(SnapshotChunk.Builder chunk, long timeoutNanos, Runnable accepted) {
+            String address = services.addressOf(Ids.nodeOf(target.member));
+            if (address == null
+                    || replica.standing == Replica.Standing.REMOVED
+                    || !Wire.isMember(replica.descriptor(), target.member)) {
+                end();
+                return;
+            }
+            Message.Builder request =
+                    Message.newBuilder().setSnapshot(chunk.setTransfer(id).setNumber(number++));
+            services.calls().call(address, request, timeoutNanos, reply -> {
+                if (reply.hasFailure()) {
+                    reply.getFailure().getHintsList().forEach(services.map()::learn);
+                    end();
+                } else {
+                    accepted.run();
+                }
+            });
+        }
+
+        void end() {
+            transfers--;
+            services.loop().schedule(RETRY_NANOS, () -> busy.remove(target));
+            services.loop().execute(SnapshotSender.this::startTransfers);
+        }
+    }
+}
