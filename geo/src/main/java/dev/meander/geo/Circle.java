@@ -128,12 +128,12 @@ public final class Circle implements Area {
         int differing =
                 63 - Math.max(Long.numberOfLeadingZeros(leaf ^ (from - 1)), Long.numberOfLeadingZeros(leaf ^ to));
         S2Cell inside = new S2Cell(Cells.leaf(leaf).parent(Math.max(0, S2CellId.MAX_LEVEL - differing / 2)));
-        double meters = Geo.arcMeters(inside.getBoundaryDistance(centre).getLength2() / 4);
+        double meters = CellDistance.toBorder(centre, inside);
         return Math.max(0, meters - 4 * slack(meters));
     }
 
     private double minDistance(S2Cell cell) {
-        double meters = Geo.arcMeters(cell.getDistance(centre).getLength2() / 4);
+        double meters = CellDistance.toCell(centre, cell);
         return Math.max(0, meters - slack(meters));
     }
 

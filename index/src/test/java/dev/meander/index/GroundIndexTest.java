@@ -1,0 +1,143 @@
+package dev.meander.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GroundIndexTest {
+    @Test
+    void holdsWhatASortedMapHoldsWhileItGrowsSplitsAndEmpties() {
+        for (int seed = 0; seed < 60; seed++) {
+            World world = new World(seed);
+            for (double removeShare : new double[] {0.05, 0.4, 0.9}) {
+                world.churn(seed % 10 == 0 ? 50_000 : 4000, removeShare);
+                assertSound(world);
+                world.ranges.split(world.someKey());
+                assertSound(world);
+            }
+            List<Item> rest = new ArrayList<>(world.items.values());
+            Collections.shuffle(rest, new Random(seed));
+            rest.subList(0, rest.size() * 9 / 10).forEach(world::remove);
+            assertSound(world);
+            rest.forEach(world::remove);
+            world.ranges.byStart.values().forEach(index -> assertEquals(0, index.memoryBytes()));
+        }
+    }
+
+    @Test
+    void aLoadInKeyOrderWastesNoMemoryAndQuantilesCutItEvenly() {
+        Random random = new Random(1);
+        List<Item> items = IntStream.range(0, 100_000)
+                .mapToObj(i -> Item.of("l" + i % 7 % 4, "id" + i, i % 3 == 0 ? 0.5 : random.nextDouble(), 8, 1, 100))
+                .sorted(Comparator.comparing(Item::key))
+                .toList();
+        Ranges ranges = new Ranges();
+        items.forEach(ranges::put);
+        GroundIndex index = ranges.at(Key.FIRST);
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(60);
+        index.quantiles(10).forEach(ranges::split);
+        assertThat(ranges.byStart.values())
+                .hasSize(10)
+                .allSatisfy(part -> assertThat(part.count()).isBetween(9300L, 10_700L));
+    }
+
+    @Test
+    void quantilesOfAFewItemsLeaveNoPartEmpty() {
+        Ranges ranges = new Ranges();
+        for (int count = 0; count < 5; count++) {
+            assertEquals(
+                    Math.max(0, count - 1), ranges.at(Key.FIRST).quantiles(8).size());
+            ranges.put(Item.of("l", "id" + count, 1, 2, 1, 0));
+        }
+    }
+
+    @Test
+    void theLargestValuesSitBetweenSmallOnes() {
+        Ranges ranges = new Ranges();
+        List<Item> items = IntStream.range(0, 300)
+                .mapToObj(i -> Item.of("l", "id" + i, 1, 2, i + 1, i % 30 == 0 ? ItemName.MAX_VALUE_BYTES : 10))
+                .toList();
+        items.forEach(ranges::put);
+        GroundIndex index = ranges.at(Key.FIRST);
+        items.forEach(item -> assertArrayEquals(item.row(), index.get(item.cell(), item.name())));
+        assertThat(index.memoryBytes() - index.bytes()).isLessThan(100_000);
+    }
+
+    @Test
+    void namesThatShareAHashStayApart() {
+        Layer layer = new Layer("l");
+        List<Item> items = IntStream.range(0, 3000)
+                .mapToObj(i -> Item.of("l", "id" + i, 1, 2, i, 5))
+                .toList();
+        items.forEach(item -> layer.put(colliding(item), item.row()));
+        assertSound(layer.root);
+        for (Item item : items) {
+            assertArrayEquals(item.row(), layer.remove(colliding(item)));
+            assertNull(layer.isEmpty() ? null : layer.remove(colliding(item)));
+        }
+        assertTrue(layer.isEmpty());
+    }
+
+    private static Probe colliding(Item item) {
+        return new Probe(
+                item.cell(),
+                item.version() % 3,
+                item.name().bytes(),
+                item.name().idOffset());
+    }
+
+    private static void assertSound(World world) {
+        long bytes = 0;
+        for (Item item : world.items.values()) {
+            assertArrayEquals(item.row(), world.ranges.at(item.key()).get(item.cell(), item.name()));
+            bytes += item.row().length - Rows.HEADER_BYTES;
+        }
+        long count = 0;
+        for (GroundIndex index : world.ranges.byStart.values()) {
+            count += index.count();
+            bytes -= index.bytes();
+            index.layers(List.of()).forEach(layer -> assertSound(layer.root));
+        }
+        assertEquals(world.items.size(), count);
+        assertEquals(0, bytes);
+    }
+
+    private static void assertSound(Node node) {
+        assertThat(node.size).isPositive();
+        if (node instanceof Branch branch) {
+            assertThat(branch.size).isLessThanOrEqualTo(Branch.MAX_CHILDREN);
+            double[] boxes = branch.boxes.clone();
+            long count = 0;
+            for (int slot = 0; slot < branch.size; slot++) {
+                Node child = branch.children[slot];
+                assertSound(child);
+                assertEquals(child.key(0), branch.key(slot));
+                child.measure(boxes, slot);
+                count += child.count();
+            }
+            // A tolerance only so that 0.0 equals -0.0.
+            assertArrayEquals(boxes, branch.boxes, Double.MIN_VALUE);
+            assertEquals(count, branch.count());
+        } else if (node instanceof Block block) {
+            assertTrue(block.size == 1 || block.rowBytes() <= Block.MAX_BYTES);
+            long repeats = 0;
+            for (int row = 1; row < block.size; row++) {
+                repeats |= block.lat(row) == block.lat(row - 1) && block.lon(row) == block.lon(row - 1) ? 1L << row : 0;
+            }
+            assertEquals(repeats, block.repeats);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.meander.index;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** All ground, cut into ranges. */
+final class Ranges {
+    final TreeMap<Key, GroundIndex> byStart = new TreeMap<>(Map.of(Key.FIRST, new GroundIndex()));
+
+    GroundIndex at(Key key) {
+        return byStart.floorEntry(key).getValue();
+    }
+
+    void put(Item item) {
+        at(item.key()).put(item.cell(), item.name(), item.row());
+    }
+
+    void split(Key at) {
+        if (!byStart.containsKey(at)) {
+            byStart.put(at, at(at).splitOff(at));
+        }
+    }
+
+    /** What a server that holds every range offers a request for these spans. */
+    Ground ground(List<Span> asked) {
+        return (key, limit) -> {
+            for (Span span : asked) {
+                Key from = Key.max(key, span.start());
+                if (from.isBefore(span.end()) && from.isBefore(limit)) {
+                    Map.Entry<Key, GroundIndex> range = byStart.floorEntry(from);
+                    Key next = byStart.higherKey(from);
+                    Span whole = new Span(range.getKey(), next == null ? Key.FIRST_HOME : next);
+                    return new Ground.Part(whole.intersect(span), range.getValue());
+                }
+            }
+            return null;
+        };
+    }
+}

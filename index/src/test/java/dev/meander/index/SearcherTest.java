@@ -1,0 +1,265 @@
+package dev.meander.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Box;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.geo.Position;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.LayerRows;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SearcherTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 120);
+    private static final List<Span> ALL = List.of(Span.GROUND);
+
+    private final Searcher searcher = new Searcher();
+
+    @Test
+    void everySearchEqualsBruteForce() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            World world = new World(seed);
+            for (int round = 0; round < 3; round++) {
+                world.churn(world.random.nextInt(1, 4000), round * 0.2);
+                for (int query = 0; query < 8; query++) {
+                    try {
+                        checkPages(world, circle(world));
+                        checkPages(world, box(world));
+                        checkNearest(world, circle(world));
+                    } catch (AssertionError e) {
+                        throw new AssertionError("seed " + seed, e);
+                    }
+                    if (query % 2 == round) {
+                        world.ranges.split(world.someKey());
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void nearestAsksOnlyForGroundNearItsAnswer() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 40_000; i++) {
+            ranges.put(Item.of("l", "id" + i, 48 + i % 200 * 1e-3, 11 + Math.floor(i / 200.0) * 1e-3, 1, 0));
+        }
+        ranges.at(Key.FIRST).quantiles(40).forEach(ranges::split);
+        for (int i = 0; i < 200; i++) {
+            Circle circle = new Circle(48 + i * 0.00097, 11.19 - i * 0.00093, 40_000);
+            List<Span> given = new ArrayList<>();
+            Ground ground = (key, limit) -> {
+                Ground.Part part = ranges.ground(ALL).ceiling(key, limit);
+                given.add(part.span());
+                return part;
+            };
+            QueryRequest request = QueryRequest.newBuilder().setLimit(20).build();
+            double radius = searcher.search(request, circle, ground, QueryReply.newBuilder());
+            assertThat(given).allMatch(circle.withRadius(8 * radius)::meets);
+        }
+    }
+
+    @Test
+    void aPageEndsAfterBoundedWorkEvenIfNothingMatches() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 50_000; i++) {
+            ranges.put(Item.of("l", "id" + i, 10 + i * 1e-14, 20, 1, 0));
+        }
+        Circle justShort = new Circle(9.999, 20, Geo.distanceMeters(9.999, 20, 10, 20) - 1e-4);
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        searcher.search(QueryRequest.getDefaultInstance(), justShort, ranges.ground(ALL), reply);
+        assertTrue(reply.getPageFull());
+        assertEquals(List.of(), items(reply));
+    }
+
+    @Test
+    void aHugeNearestReplyLeavesOutItsValues() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 12; i++) {
+            ranges.put(Item.of("l", "id" + i, i, 0, 1, ItemName.MAX_VALUE_BYTES));
+        }
+        for (int limit : new int[] {7, 9}) {
+            QueryReply.Builder reply = QueryReply.newBuilder();
+            QueryRequest request = QueryRequest.newBuilder().setLimit(limit).build();
+            searcher.search(request, new Circle(0, 0, 1e7), ranges.ground(ALL), reply);
+            assertEquals(limit == 9, reply.getPageFull());
+            assertThat(items(reply)).hasSize(limit).allMatch(item -> (item.valueBytes() == 0) == (limit == 9));
+        }
+    }
+
+    @Test
+    void repeatsAreFlaggedAcrossRangesOrWhenARangeSaysSo() {
+        Ranges ranges = new Ranges();
+        ranges.put(Item.of("l", "a", 1, 1, 1, 0));
+        ranges.put(Item.of("l", "b", 1.001, 1, 1, 0));
+        assertFalse(mayRepeat(ranges));
+        ranges.at(Key.FIRST).setMayRepeat(true);
+        assertTrue(mayRepeat(ranges));
+        ranges.at(Key.FIRST).setMayRepeat(false);
+        ranges.at(Key.FIRST).quantiles(2).forEach(ranges::split);
+        assertTrue(mayRepeat(ranges));
+    }
+
+    @Test
+    void aLimitPastTheLargestIsRefused() {
+        QueryRequest request = QueryRequest.newBuilder().setLimit(-1).build();
+        Ground ground = new Ranges().ground(ALL);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> searcher.search(request, new Circle(0, 0, 1), ground, QueryReply.newBuilder()))
+                .withMessageContaining("10000");
+    }
+
+    private boolean mayRepeat(Ranges ranges) {
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        searcher.search(QueryRequest.getDefaultInstance(), new Circle(1, 1, 1000), ranges.ground(ALL), reply);
+        return reply.getMayRepeat();
+    }
+
+    /** Each page must hold exactly the matches in the spans it answers, and the pages must tile the covering. */
+    private void checkPages(World world, Area area) {
+        int pageBytes = world.random.nextBoolean() ? 0 : world.random.nextInt(1, 60_000);
+        QueryRequest request = request(world).setPageBytes(pageBytes).build();
+        List<Span> asked = spans(world);
+        List<Item> matches = matches(world, request, area, asked).toList();
+        SpanSet left = new SpanSet(asked);
+        for (boolean more = true; more; ) {
+            QueryReply.Builder reply = QueryReply.newBuilder();
+            searcher.search(request, area, world.ranges.ground(left.spans()), reply);
+            SpanSet answered = answered(reply, left);
+            List<Item> page = items(reply);
+            assertEquals(
+                    matches.stream()
+                            .filter(item -> answered.contains(item.key()))
+                            .toList(),
+                    page.stream().sorted(Comparator.comparing(Item::key)).toList());
+            int bytes = page.stream().mapToInt(item -> item.row().length).sum();
+            assertTrue(page.size() <= 1 || bytes <= (pageBytes == 0 ? Searcher.DEFAULT_PAGE_BYTES : pageBytes));
+            more = reply.getPageFull();
+            assertFalse(more && answered.isEmpty());
+            answered.spans().forEach(left::remove);
+        }
+        assertThat(left.spans()).noneMatch(span -> area.covering().stream().anyMatch(span::overlaps));
+    }
+
+    private void checkNearest(World world, Circle circle) {
+        int limit = 1 + world.random.nextInt(world.random.nextInt(5) == 0 ? 3000 : 60);
+        QueryRequest request = request(world).setLimit(limit).build();
+        List<Span> asked = spans(world);
+        Set<ItemName> seen = new HashSet<>();
+        List<Item> expected = matches(world, request, circle, asked)
+                .sorted(Comparator.comparingDouble((Item item) -> circle.distanceMeters(item.lat(), item.lon()))
+                        .thenComparing(Item::key))
+                .filter(item -> seen.add(item.name()))
+                .limit(limit)
+                .toList();
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        double radius = searcher.search(request, circle, world.ranges.ground(asked), reply);
+        assertEquals(
+                expected.stream()
+                        .collect(Collectors.groupingBy(item -> item.name().layer())),
+                items(reply).stream()
+                        .collect(Collectors.groupingBy(item -> item.name().layer())));
+        Item last = expected.size() == limit ? expected.getLast() : null;
+        assertEquals(last == null ? circle.radiusMeters() : circle.distanceMeters(last.lat(), last.lon()), radius);
+        SpanSet left = new SpanSet(asked);
+        answered(reply, left).spans().forEach(left::remove);
+        assertThat(left.spans()).noneMatch(circle.withRadius(radius)::meets);
+    }
+
+    private static SpanSet answered(QueryReply.Builder reply, SpanSet asked) {
+        List<Span> spans = reply.getAnsweredList().stream().map(Wire::span).toList();
+        assertEquals(new SpanSet(spans).spans(), spans);
+        assertThat(spans).allMatch(asked::covers);
+        return new SpanSet(spans);
+    }
+
+    private static Stream<Item> matches(World world, QueryRequest request, Area area, List<Span> asked) {
+        SpanSet spans = new SpanSet(asked);
+        return world.items.values().stream()
+                .filter(item -> request.getLayersCount() == 0
+                        || request.getLayersList().contains(item.name().layer()))
+                .filter(item -> spans.contains(item.key()) && area.contains(item.lat(), item.lon()))
+                .map(item -> request.getWithoutValues() ? item.withoutValue() : item);
+    }
+
+    private static QueryRequest.Builder request(World world) {
+        QueryRequest.Builder request = QueryRequest.newBuilder().setWithoutValues(world.random.nextInt(4) == 0);
+        for (int i = world.random.nextInt(-1, 4); i > 0; i--) {
+            request.addLayers(world.layer());
+        }
+        return request;
+    }
+
+    /** All ground, or ground with holes that belong to other servers. */
+    private static List<Span> spans(World world) {
+        SpanSet spans = new SpanSet(ALL);
+        for (int i = world.random.nextInt(-2, 5); i > 0; i--) {
+            spans.remove(new Span(world.someKey(), world.someKey()));
+        }
+        return spans.spans();
+    }
+
+    /** Mostly with an item exactly on the rim, or just beyond it. */
+    private static Circle circle(World world) {
+        Position centre = world.position();
+        if (world.random.nextInt(6) == 0) {
+            double lat = world.random.nextBoolean() ? -centre.lat() : world.random.nextDouble(-90, 90);
+            centre = new Position(lat, Math.IEEEremainder(centre.lon() + 180, 360));
+        }
+        Item rim = world.someItem();
+        double meters = Geo.distanceMeters(centre.lat(), centre.lon(), rim.lat(), rim.lon());
+        double[] radii = {meters, meters, meters, Math.max(0, Math.nextDown(meters)), 0, meters * 3, 3e7};
+        return new Circle(centre.lat(), centre.lon(), radii[world.random.nextInt(radii.length)]);
+    }
+
+    private static Box box(World world) {
+        Item a = world.someItem();
+        Item b = world.someItem();
+        return new Box(Math.min(a.lat(), b.lat()), a.lon(), Math.max(a.lat(), b.lat()), b.lon());
+    }
+
+    private static List<Item> items(QueryReply.Builder reply) {
+        List<Item> items = new ArrayList<>();
+        assertThat(reply.getLayersList()).extracting(LayerRows::getLayer).doesNotHaveDuplicates();
+        for (LayerRows layer : reply.getLayersList()) {
+            byte[] rows = layer.getRows().toByteArray();
+            int at = 0;
+            for (int i = 0; i < layer.getCount(); i++) {
+                Item item = Item.of(
+                        layer.getLayer(),
+                        new String(rows, at + Rows.HEADER_BYTES, Rows.idBytes(rows, at), UTF_8),
+                        Rows.lat(rows, at),
+                        Rows.lon(rows, at),
+                        Rows.version(rows, at),
+                        Rows.valueBytes(rows, at));
+                assertArrayEquals(item.row(), Arrays.copyOfRange(rows, at, at + Rows.size(rows, at)));
+                items.add(item);
+                at += Rows.size(rows, at);
+            }
+            assertEquals(rows.length, at);
+        }
+        return items;
+    }
+}

@@ -1,0 +1,104 @@
+package dev.meander.index;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Random writes and splits around one awkward spot, applied to real ranges and to a sorted map. */
+final class World {
+    private static final double[] LATS = {90, -90, 89.9999, 0, 45, 35.264389682754654, -70.3, 51.5};
+    private static final double[] LONS = {180, -180, 179.9999, 0, 45, -135, 12.34};
+
+    final SplittableRandom random;
+    final Ranges ranges = new Ranges();
+    final TreeMap<Key, Item> items = new TreeMap<>();
+
+    private final List<Item> written = new ArrayList<>();
+    private final List<Position> venues = new ArrayList<>();
+    private final Position spot;
+    private final double degrees;
+    private final int layers;
+    private final double pileShare;
+    private final int largestValue;
+    private long version;
+
+    World(long seed) {
+        random = new SplittableRandom(seed);
+        spot = new Position(LATS[random.nextInt(LATS.length)], LONS[random.nextInt(LONS.length)]);
+        degrees = Math.pow(10, random.nextDouble(-7, 2.5));
+        layers = new int[] {1, 1, 2, 4, 300}[random.nextInt(5)];
+        pileShare = new double[] {0, 0.3, 0.97}[random.nextInt(3)];
+        largestValue = new int[] {1, 200, 200, 40_000}[random.nextInt(4)];
+        venues.add(spot);
+        for (int i = random.nextInt(3) * random.nextInt(20); i > 0; i--) {
+            venues.add(position());
+        }
+    }
+
+    Position position() {
+        if (random.nextDouble() < pileShare) {
+            return venues.get(random.nextInt(venues.size()));
+        }
+        double spread = degrees * Math.pow(10, -random.nextInt(3));
+        double lat = Math.clamp(spot.lat() + spread * random.nextGaussian(), -90, 90);
+        double lon = random.nextInt(50) == 0 ? -spot.lon() : spot.lon() + spread * random.nextGaussian();
+        return new Position(lat, Math.IEEEremainder(lon, 360));
+    }
+
+    String layer() {
+        return "layer" + random.nextInt(1 + random.nextInt(layers));
+    }
+
+    /** One that was written, and may since have gone. */
+    Item someItem() {
+        return written.get(random.nextInt(written.size()));
+    }
+
+    /** Often an item's own key, or the one after it. */
+    Key someKey() {
+        Key key = someItem().key();
+        return new Key(key.cell(), random.nextInt(3) == 0 ? 0 : key.hash() + random.nextInt(2));
+    }
+
+    void churn(int steps, double removeShare) {
+        for (int i = 0; i < steps; i++) {
+            Position at = position();
+            if (written.isEmpty()) {
+                put(layer(), "first", at, 0);
+            } else if (random.nextDouble() < removeShare) {
+                remove(someItem());
+            } else if (random.nextInt(4) > 0) {
+                put(layer(), "id" + version, at, valueBytes());
+            } else {
+                // A new value, a nudge within the cell, or a second copy such as a move leaves for a while.
+                Item old = someItem();
+                Position nudged = new Position(random.nextBoolean() ? old.lat() : old.lat() * (1 - 1e-15), old.lon());
+                int bytes = random.nextBoolean() ? old.valueBytes() : valueBytes();
+                put(old.name().layer(), old.name().id(), random.nextBoolean() ? at : nudged, bytes);
+            }
+        }
+    }
+
+    void remove(Item item) {
+        Item had = items.remove(item.key());
+        assertArrayEquals(had == null ? null : had.row(), ranges.at(item.key()).remove(item.cell(), item.name()));
+    }
+
+    private void put(String layer, String id, Position at, int valueBytes) {
+        Item item = Item.of(layer, id, at.lat(), at.lon(), ++version, valueBytes);
+        Item had = items.put(item.key(), item);
+        assertEquals(had == null ? 0 : had.version(), ranges.at(item.key()).version(item.cell(), item.name()));
+        ranges.put(item);
+        written.add(item);
+    }
+
+    private int valueBytes() {
+        return random.nextInt(random.nextInt(30) == 0 ? largestValue : Math.min(largestValue, 200));
+    }
+}
