@@ -1,0 +1,111 @@
+package dev.meander.bench.report;
+
+import dev.meander.bench.report.Tally.Count;
+import dev.meander.bench.report.Tally.Spread;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Results under the names that are printed. */
+public final class Figures {
+    private Figures() {}
+
+    public static Map<String, Object> of(Result result) {
+        Tally total = result.total();
+        Map<String, Object> figures = new LinkedHashMap<>();
+        figures.put("seconds", round(result.seconds()));
+        figures.put("ops_per_second", Math.round((total.operations() - total.errors()) / result.seconds()));
+        putCounts(total, figures, Count.QUERIES, Count.WRITES);
+        figures.put("errors", total.errors());
+        putCounts(total, figures, Count.FAILED_QUERIES, Count.REFUSED_WRITES, Count.UNKNOWN_WRITES);
+        putCounts(total, figures, Count.WARM_UP_ERRORS, Count.CHECKED, Count.WRONG, Count.ITEMS_RETURNED);
+        figures.put("items_mean", ratio(total.count(Count.ITEMS_RETURNED), total.count(Count.QUERIES)));
+        for (Spread spread : List.of(Spread.QUERY, Spread.WRITE)) {
+            figures.put(name(spread) + "_p50_ms", total.millis(spread, 50));
+            figures.put(name(spread) + "_p99_ms", total.millis(spread, 99));
+            figures.put(name(spread) + "_p999_ms", total.millis(spread, 99.9));
+            figures.put(name(spread) + "_max_ms", total.millis(spread, 100));
+        }
+        putTails(total, figures, Spread.NEAREST, Spread.RADIUS, Spread.STADIUM, Spread.SEND_LAG);
+        figures.put("servers_mean", round(total.spread(Spread.SERVERS).getMean()));
+        figures.put("servers_p99", total.spread(Spread.SERVERS).getValueAtPercentile(99));
+        figures.put("client_cpu_us_per_op", ratio(total.count(Count.CLIENT_CPU_MICROS), total.operations()));
+        long serverMicros = total.count(Count.SERVER_CPU_MICROS);
+        if (serverMicros > 0) {
+            figures.put("server_cpu_us_per_op", ratio(serverMicros, total.operations() - total.errors()));
+            figures.put("server_cores", round(serverMicros / 1e6 / result.seconds()));
+            figures.put("ops_per_server_core", Math.round((total.operations() - total.errors()) * 1e6 / serverMicros));
+        }
+        figures.put("problems", result.problems());
+        return figures;
+    }
+
+    public static List<Map<String, Object>> timeline(Result result, int firstSecond) {
+        List<Map<String, Object>> seconds = new ArrayList<>();
+        for (Tally tally : result.timeline()) {
+            seconds.add(of(firstSecond + seconds.size(), tally));
+        }
+        return seconds;
+    }
+
+    public static Map<String, Object> of(int second, Tally tally) {
+        Map<String, Object> figures = new LinkedHashMap<>();
+        figures.put("second", second);
+        putCounts(tally, figures, Count.QUERIES, Count.WRITES);
+        figures.put("errors", tally.errors());
+        figures.put("query_p50_ms", tally.millis(Spread.QUERY, 50));
+        putTails(tally, figures, Spread.QUERY, Spread.WRITE, Spread.STADIUM);
+        return figures;
+    }
+
+    public static String line(Map<?, ?> figures) {
+        List<String> parts = new ArrayList<>();
+        figures.forEach((name, value) -> parts.add(name + "=" + value));
+        return String.join("  ", parts);
+    }
+
+    public static void print(Map<String, Object> figures, boolean json, PrintWriter out) {
+        if (json) {
+            out.println(JsonMapper.shared().writeValueAsString(figures));
+        } else {
+            figures.forEach((name, value) -> {
+                for (Object each : value instanceof List<?> list ? list : List.of(value)) {
+                    String text = each instanceof Map<?, ?> map ? line(map) : each.toString();
+                    // A problem may quote a stored id, which must not steer the terminal.
+                    out.printf("%-22s %s%n", name, text.replaceAll("\\p{Cc}", "?"));
+                }
+            });
+        }
+        out.flush();
+    }
+
+    private static void putCounts(Tally tally, Map<String, Object> figures, Count... counts) {
+        for (Count count : counts) {
+            figures.put(name(count), tally.count(count));
+        }
+    }
+
+    private static void putTails(Tally tally, Map<String, Object> figures, Spread... spreads) {
+        for (Spread spread : spreads) {
+            if (tally.spread(spread).getTotalCount() > 0) {
+                figures.put(name(spread) + "_p99_ms", tally.millis(spread, 99));
+            }
+        }
+    }
+
+    private static String name(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static double ratio(long amount, long count) {
+        return round((double) amount / Math.max(1, count));
+    }
+
+    private static double round(double value) {
+        return Math.round(value * 1000) / 1000.0;
+    }
+}

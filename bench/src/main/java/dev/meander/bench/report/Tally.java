@@ -1,0 +1,105 @@
+package dev.meander.bench.report;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** Counts and histograms that add up over seconds, clients and machines. Not thread-safe. */
+public final class Tally {
+    /** Things that are summed. */
+    public enum Count {
+        QUERIES,
+        WRITES,
+        FAILED_QUERIES,
+        REFUSED_WRITES,
+        UNKNOWN_WRITES,
+        WARM_UP_ERRORS,
+        ITEMS_RETURNED,
+        CHECKED,
+        WRONG,
+        CLIENT_CPU_MICROS,
+        SERVER_CPU_MICROS
+    }
+
+    /** Things that have percentiles. Times are in microseconds. */
+    public enum Spread {
+        QUERY,
+        NEAREST,
+        RADIUS,
+        STADIUM,
+        WRITE,
+        /** How late the bench itself sent an operation. */
+        SEND_LAG,
+        SERVERS
+    }
+
+    /** The form in a file: each histogram in HdrHistogram's compressed encoding. */
+    record Saved(Map<Count, Long> counts, Map<Spread, byte[]> spreads) {}
+
+    private static final int DIGITS = 2;
+
+    private final long[] counts = new long[Count.values().length];
+    private final Map<Spread, Histogram> spreads = new EnumMap<>(Spread.class);
+
+    public void add(Count count, long amount) {
+        counts[count.ordinal()] += amount;
+    }
+
+    public void record(Spread spread, long value) {
+        spread(spread).recordValue(value);
+    }
+
+    public void add(Tally other) {
+        Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
+        other.spreads.forEach((spread, histogram) -> spread(spread).add(histogram));
+    }
+
+    public long count(Count count) {
+        return counts[count.ordinal()];
+    }
+
+    public long operations() {
+        return count(Count.QUERIES) + count(Count.WRITES);
+    }
+
+    public long errors() {
+        return count(Count.FAILED_QUERIES) + count(Count.REFUSED_WRITES) + count(Count.UNKNOWN_WRITES);
+    }
+
+    public double millis(Spread spread, double percentile) {
+        return spread(spread).getValueAtPercentile(percentile) / 1000.0;
+    }
+
+    public Histogram spread(Spread spread) {
+        return spreads.computeIfAbsent(spread, _ -> new Histogram(DIGITS));
+    }
+
+    Saved save() {
+        Saved saved = new Saved(new EnumMap<>(Count.class), new EnumMap<>(Spread.class));
+        for (Count count : Count.values()) {
+            saved.counts().put(count, count(count));
+        }
+        spreads.forEach((spread, histogram) -> {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+            saved.spreads().put(spread, Arrays.copyOf(buffer.array(), length));
+        });
+        return saved;
+    }
+
+    static Tally of(Saved saved) {
+        Tally tally = new Tally();
+        saved.counts().forEach(tally::add);
+        saved.spreads().forEach((spread, bytes) -> {
+            try {
+                tally.spread(spread).add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0));
+            } catch (DataFormatException e) {
+                throw new IllegalArgumentException("a histogram is damaged", e);
+            }
+        });
+        return tally;
+    }
+}

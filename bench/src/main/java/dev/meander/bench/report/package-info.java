@@ -1,0 +1,2 @@
+/** Counting, merging and printing figures. */
+package dev.meander.bench.report;

@@ -1,0 +1,104 @@
+package dev.meander.bench.traffic;
+
+import com.google.common.primitives.Longs;
+import dev.meander.bench.world.Layers;
+import dev.meander.bench.world.Shard;
+import dev.meander.bench.world.World;
+import java.util.Iterator;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of a {@link Mix} over a {@link World}. Of the generated items only bikes move, and each belongs to
+ * one shard. So a shard can vouch for every other generated item, its own bikes, and the items that it inserts.
+ */
+public final class Generated implements Workload {
+    /** Numbers below the world's size are generated items, those above it inserts, and those from here the crowd. */
+    static final long FIRST_FAN = 1L << 40;
+
+    final World world;
+    final Mix mix;
+    final Stadium stadium;
+    final Pace pace;
+    final Shard shard;
+    // Unique, so that what an interrupted run left behind is not taken for this run's.
+    private final String ownPrefix;
+
+    public Generated(World world, Mix mix, Stadium stadium, Pace pace, Shard shard) {
+        mix.check();
+        stadium.check();
+        this.world = world;
+        this.mix = mix;
+        this.stadium = stadium;
+        this.pace = pace;
+        this.shard = shard;
+        ownPrefix = Long.toString(ThreadLocalRandom.current().nextLong(1L << 41), 36) + ".";
+    }
+
+    @Override
+    public Iterator<Operation> operations(int client, int clients) {
+        return new Generator(this, new Shard(client, clients));
+    }
+
+    @Override
+    public long warmUpNanos() {
+        return (long) (pace.warmUpSeconds() * 1e9);
+    }
+
+    @Override
+    public long durationNanos() {
+        return (long) (pace.seconds() * 1e9);
+    }
+
+    @Override
+    public long number(String layer, String id) {
+        boolean own = id.startsWith(ownPrefix);
+        if (!own && !id.startsWith(world.tag())) {
+            return STRANGER;
+        }
+        Long item = Longs.tryParse(id.substring((own ? ownPrefix : world.tag()).length()));
+        return item != null
+                        && item >= 0
+                        && own == (item >= world.items())
+                        && layer(item).equals(layer)
+                        && vouchesFor(item)
+                ? item
+                : STRANGER;
+    }
+
+    @Override
+    public String layer(long item) {
+        return item >= FIRST_FAN ? Layers.CHECK_INS : world.layers().of(item);
+    }
+
+    @Override
+    public String id(long item) {
+        return item < world.items() ? world.id(item) : ownPrefix + item;
+    }
+
+    @Override
+    public boolean knowsInitialStates() {
+        return true;
+    }
+
+    @Override
+    public @Nullable State initial(long item) {
+        return item < world.items() ? State.of(world.position(item), world.value(item)) : null;
+    }
+
+    @Override
+    public void forEachInitial(Operation.Query query, double radiusMeters, LongConsumer visitor) {
+        world.forEachAround(query.centre(), radiusMeters, item -> {
+            if (query.covers(layer(item)) && vouchesFor(item)) {
+                visitor.accept(item);
+            }
+        });
+    }
+
+    private boolean vouchesFor(long item) {
+        return item >= world.items()
+                || !layer(item).equals(Layers.BIKES)
+                || shard.owns(world.layers().bikesBefore(item));
+    }
+}

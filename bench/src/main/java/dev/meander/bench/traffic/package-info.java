@@ -1,0 +1,2 @@
+/** What a run sends, and when. */
+package dev.meander.bench.traffic;
