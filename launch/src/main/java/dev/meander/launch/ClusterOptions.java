@@ -2,6 +2,7 @@ package dev.meander.launch;
 
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
+import dev.meander.net.Security;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,13 @@ public final class ClusterOptions {
             paramLabel = "HOST:PORT",
             description = "Some servers of any cluster. Default: $MEANDER_JOIN.")
     private List<String> join = List.of();
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            defaultValue = "${env:MEANDER_CREDENTIALS}",
+            description = "A read, write or admin folder of the cluster's credentials. Default: $MEANDER_CREDENTIALS.")
+    private @Nullable Path credentials;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long one call may take. Default: 10.")
     private double timeoutSeconds = 10;
@@ -51,6 +59,10 @@ public final class ClusterOptions {
 
     /** A new client with the credentials given, and options changed from {@link #clientOptions}. */
     public MeanderClient connect(ClientOptions options) {
-        return MeanderClient.connect(options);
+        return MeanderClient.connect(options, security());
+    }
+
+    public Security security() {
+        return credentials == null ? Security.none() : Security.load(credentials);
     }
 }

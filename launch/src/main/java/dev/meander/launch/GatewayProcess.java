@@ -1,6 +1,65 @@
 package dev.meander.launch;
 
-/** The main class of one process. */
-public final class GatewayProcess {
-    private GatewayProcess() {}
+import dev.meander.gateway.Gateway;
+import dev.meander.gateway.GatewayConfig;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One gateway. */
+@Command(name = "gateway", description = "Run one gateway (HTTP, Redis GEO and the map), until SIGTERM.")
+public final class GatewayProcess extends Daemon {
+    @Option(
+            names = "--join",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Some servers of the cluster.")
+    private List<String> join = List.of();
+
+    @Option(
+            names = {"--http", "--listen"},
+            paramLabel = "HOST:PORT",
+            description = "Default: 127.0.0.1:7400.")
+    private String http = "127.0.0.1:7400";
+
+    @Option(names = "--resp", paramLabel = "HOST:PORT", description = "For Redis clients. Default: off.")
+    private String resp = "";
+
+    @Option(names = "--threads", paramLabel = "N", description = "Default: half the cores, and at most 4.")
+    private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+    @Mixin
+    private ListenerOptions listener = new ListenerOptions();
+
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    public static void main(String[] args) {
+        System.exit(
+                new CommandLine(new GatewayProcess()).setExpandAtFiles(false).execute(args));
+    }
+
+    @Override
+    int run() {
+        GatewayConfig config =
+                new GatewayConfig(join, http, resp.isEmpty() ? null : resp, threads, listener.security());
+        try (Gateway gateway = Gateway.start(config)) {
+            log.info(
+                    "The gateway{}{} for HTTP{}",
+                    Starting.LISTENING,
+                    http,
+                    gateway.respAddress() == null ? "" : " and " + resp + " for Redis");
+            stopped.join();
+        }
+        log.info("Stopped");
+        return 0;
+    }
+
+    @Override
+    void stop() {
+        stopped.complete(null);
+    }
 }

@@ -36,18 +36,17 @@ final class Ports {
 
     static boolean isFree(String address) {
         try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(parse(address));
+            HostAndPort parts = HostAndPort.fromString(address);
+            socket.bind(new InetSocketAddress(parts.getHost(), parts.getPort()));
             return true;
         } catch (IOException taken) {
             return false;
         }
     }
 
-    static InetSocketAddress parse(String address) {
-        HostAndPort parts = HostAndPort.fromString(address);
-        if (!parts.hasPort()) {
+    static void requireAddress(String address) {
+        if (!HostAndPort.fromString(address).hasPort()) {
             throw new IllegalArgumentException("an address is HOST:PORT, not " + address);
         }
-        return new InetSocketAddress(parts.getHost(), parts.getPort());
     }
 }

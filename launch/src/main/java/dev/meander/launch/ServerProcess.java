@@ -1,6 +1,208 @@
 package dev.meander.launch;
 
-/** The main class of one process. */
-public final class ServerProcess {
-    private ServerProcess() {}
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.launch.MetricsServer.Reading;
+import dev.meander.launch.RunningNode.End;
+import dev.meander.launch.RunningNode.Fate;
+import dev.meander.net.Security;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.server.config.Settings;
+import dev.meander.storage.FileDisk;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One server. When its disk can no longer be trusted, it sets the data aside and starts again empty. */
+@Command(name = "server", description = "Run one server, until SIGTERM.")
+public final class ServerProcess extends Daemon {
+    /** A disk that fails this often in a row, each time soon after the last, needs an operator. */
+    private static final int MAX_REBUILDS = 3;
+
+    private static final Duration SOUND_AFTER = Duration.ofMinutes(1);
+
+    @Option(
+            names = {"--dir", "--data"},
+            required = true,
+            paramLabel = "DIR",
+            description = "The data folder.")
+    private Path dir = Path.of("");
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: 127.0.0.1:7402.")
+    private String listen = "127.0.0.1:7402";
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "Where servers and clients reach this one. Default: the listen address.")
+    private @Nullable String advertise;
+
+    @Option(names = "--name", description = "Unique in the cluster. Default: the advertised address.")
+    private @Nullable String name;
+
+    @Option(names = "--zone", description = "What may fail together. A range has one replica in each of three.")
+    private String zone = "";
+
+    @Option(
+            names = "--join",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Some servers of the cluster; this one may be among them.")
+    private List<String> join = List.of();
+
+    @Option(
+            names = "--init",
+            description =
+                    "Found a cluster, once every server in --join has said that it has none." + " For one server only.")
+    private boolean init;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; give every server the same.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serve /metrics, /healthz and /readyz here.")
+    private @Nullable String metrics;
+
+    @Mixin
+    private ListenerOptions listener = new ListenerOptions();
+
+    private volatile @Nullable RunningNode current;
+    private volatile boolean stopping;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new ServerProcess()).setExpandAtFiles(false).execute(args));
+    }
+
+    @Override
+    int run() throws IOException {
+        Security security = listener.security();
+        check(security);
+        if (metrics != null) {
+            MetricsServer.start(security.listenAddress(metrics), this::read);
+        }
+        int rebuilds = 0;
+        for (boolean first = true; ; first = false) {
+            long startNanos = System.nanoTime();
+            End end = live(security, init && first);
+            if (end.fate() == Fate.REFUSED) {
+                throw new LaunchException(end.reason());
+            }
+            if (end.fate() == Fate.STOPPED) {
+                log.info("Stopped");
+                return 0;
+            }
+            rebuilds = System.nanoTime() - startNanos > SOUND_AFTER.toNanos() ? 1 : rebuilds + 1;
+            if (rebuilds > MAX_REBUILDS) {
+                throw new LaunchException("fresh data keeps failing, so check the disk: " + end.reason());
+            }
+            log.warn("Starting again empty, with the old data in {}: {}", FileDisk.setAside(dir), end.reason());
+        }
+    }
+
+    @Override
+    void stop() {
+        stopping = true;
+        RunningNode node = current;
+        if (node != null) {
+            log.info("Handing over to the other servers");
+            node.stop();
+        }
+    }
+
+    private void check(Security security) {
+        var unused = config(false);
+        InetAddress local = security.listenAddress(listen).getAddress();
+        if (local.isAnyLocalAddress() && advertise == null) {
+            throw new LaunchException(
+                    "nobody can connect to " + listen + "; give this machine's address with --advertise");
+        }
+        if (!init && others().isEmpty()) {
+            throw new LaunchException("give --join with other servers of the cluster, or --init to found a new one");
+        }
+        join.forEach(Ports::requireAddress);
+        Ports.requireAddress(advertised());
+    }
+
+    private End live(Security security, boolean mayFound) throws IOException {
+        try (RunningNode node = new RunningNode(security, this::crash)) {
+            current = node;
+            if (stopping) {
+                node.stop();
+            }
+            CompletableFuture<Boolean> found =
+                    mayFound ? Founding.decide(dir, others(), node.runtime) : CompletableFuture.completedFuture(false);
+            CompletableFuture.anyOf(found, node.ended).join();
+            if (!node.ended.isDone()) {
+                NodeConfig config = config(found.join());
+                if (node.start(config, dir)) {
+                    log.info(
+                            "{}{}{} with data in {}, {} ms after its start",
+                            config.name(),
+                            Starting.LISTENING,
+                            listen,
+                            dir,
+                            uptime());
+                    awaitCluster(node);
+                }
+            }
+            return node.ended.join();
+        }
+    }
+
+    private void awaitCluster(RunningNode node) throws IOException {
+        while (!node.ended.isDone()) {
+            if (node.ask(running -> running.host().cluster() != 0).orElse(false)) {
+                Founding.markJoined(dir);
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        }
+    }
+
+    private Optional<Reading> read() {
+        RunningNode node = current;
+        if (node == null || !node.isStarted()) {
+            // Reading a large disk back is slow, but healthy.
+            return Optional.of(new Reading(false, Map.of()));
+        }
+        return node.ask(running -> new Reading(
+                !stopping && running.host().confirmed() && running.host().cluster() != 0,
+                Map.copyOf(running.counters())));
+    }
+
+    private NodeConfig config(boolean found) {
+        return new NodeConfig(
+                Objects.requireNonNullElse(name, advertised()),
+                zone,
+                listen,
+                advertised(),
+                join,
+                found,
+                new Settings(settings));
+    }
+
+    private String advertised() {
+        return Objects.requireNonNullElse(advertise, listen);
+    }
+
+    private List<String> others() {
+        return join.stream()
+                .filter(address -> !address.equals(listen) && !address.equals(advertise))
+                .toList();
+    }
+
+    private static long uptime() {
+        return ManagementFactory.getRuntimeMXBean().getUptime();
+    }
 }

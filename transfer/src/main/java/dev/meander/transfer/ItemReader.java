@@ -35,7 +35,11 @@ public final class ItemReader {
         String start = new String(buffer, 0, IOUtils.read(text, buffer));
         text.reset();
         if (start.isBlank() && start.length() < START_CHARS) {
-            throw new BadFileException("the file is empty");
+            // That is how JSON Lines says "no items"; in the other formats it means that something went wrong.
+            if (!format(name, options).equals(Optional.of(Format.JSONL))) {
+                throw new BadFileException("the file is empty");
+            }
+            report.note("the file is empty");
         }
         if (start.substring(0, Math.min(8, start.length())).indexOf(0) >= 0 || start.startsWith("PK\3\4")) {
             throw new BadFileException("this is not " + options.encoding() + " text; save a workbook as CSV, unpack an"
@@ -46,7 +50,13 @@ public final class ItemReader {
                 .orElseGet(() -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
             case CSV, TSV -> TableReader.read(start, text, rows);
             case GEOJSON -> new JsonReader(rows).readDocument(text);
-            case JSONL -> new JsonReader(rows).readLines(text);
+            case JSONL -> {
+                if (start.stripLeading().startsWith("[")) {
+                    new JsonReader(rows).readDocument(text);
+                } else {
+                    new JsonReader(rows).readLines(text);
+                }
+            }
         }
         return rows.bad();
     }

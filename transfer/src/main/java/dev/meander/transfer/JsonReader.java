@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamConstraintsException;
@@ -41,8 +42,7 @@ final class JsonReader {
                 readValue(json, 0);
             }
         } catch (StreamReadException | StreamConstraintsException e) {
-            throw new BadFileException(
-                    "line " + json.currentLocation().getLineNr() + ": this is not JSON: " + e.getOriginalMessage());
+            throw new BadFileException("line " + json.currentLocation().getLineNr() + ": " + describe(e));
         }
     }
 
@@ -55,9 +55,15 @@ final class JsonReader {
                     readValue(json, line);
                 }
             } catch (StreamReadException | StreamConstraintsException e) {
-                rows.reject(line + 1, "this is not JSON: " + e.getOriginalMessage());
+                rows.reject(line + 1, describe(e));
             }
         }
+    }
+
+    /** Without the parser's advice to programmers. */
+    private static String describe(JacksonException e) {
+        return "this is not JSON: "
+                + e.getOriginalMessage().replaceFirst("(?s)(: enable `| \\(not recognized| \\(start marker).*", "");
     }
 
     private void readValue(JsonParser json, long linesBefore) {

@@ -1,12 +1,9 @@
 package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
-import dev.meander.geo.Geo;
-import dev.meander.geo.Key;
-import dev.meander.protocol.ItemName;
+import dev.meander.client.Write;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,10 +30,9 @@ public record Sample(List<Entry> entries, long items) {
     private static final int HEAD_BYTES = 1 << 16;
 
     /** A row without its value, which may be large. */
-    public record Entry(Key key, int bytes) {
+    public record Entry(Write place, int bytes) {
         static Entry of(Row row) {
-            ItemName name = ItemName.of(row.layer().getBytes(UTF_8), row.id().getBytes(UTF_8));
-            return new Entry(name.groundKey(Geo.cell(row.lat(), row.lon())), row.bytes());
+            return new Entry(Write.put(row.layer(), row.id(), row.lat(), row.lon(), new byte[0]), row.bytes());
         }
     }
 

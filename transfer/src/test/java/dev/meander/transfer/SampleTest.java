@@ -3,7 +3,6 @@ package dev.meander.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 
-import dev.meander.geo.Geo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +26,7 @@ class SampleTest {
             assertThat(sample.items()).isCloseTo(200_000, withPercentage(3));
             assertThat(sample.bytes()).isCloseTo(200_000 * 62, withPercentage(3));
             assertThat(sample.entries().stream()
-                            .filter(entry -> entry.key().cell() == Geo.cell(1, 0))
+                            .filter(entry -> Integer.parseInt(entry.place().id()) < 50_000)
                             .count())
                     .isCloseTo(sample.entries().size() / 4, withPercentage(5));
         }

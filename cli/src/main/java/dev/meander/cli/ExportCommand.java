@@ -1,0 +1,93 @@
+package dev.meander.cli;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.meander.client.MeanderClient;
+import dev.meander.transfer.Format;
+import dev.meander.transfer.ItemWriter;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write out every item, such that import restores each byte.")
+final class ExportCommand extends ClientCommand {
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "FILE",
+            description = "Appears only once it is whole; gzipped if it ends in .gz. Default: standard output.")
+    private Path file = Path.of("-");
+
+    @Option(
+            names = {"-l", "--layer"},
+            description = "Only this layer; may be repeated. Default: all.")
+    private List<String> layers = new ArrayList<>();
+
+    @Option(names = "--format", description = "csv, tsv, geojson or jsonl. Default: by the file's name, or csv.")
+    private @Nullable Format format;
+
+    private final AtomicLong written = new AtomicLong();
+
+    @Override
+    public Integer call() throws IOException {
+        boolean toOutput = file.toString().equals("-");
+        String summary;
+        try (MeanderClient client = cluster.connect();
+                Progress progress = new Progress(terminal(), written::get, () -> 0)) {
+            if (toOutput) {
+                write(client, terminal().out(), json ? Format.JSONL : Format.CSV);
+            } else if (Files.exists(file) && !Files.isRegularFile(file)) {
+                try (OutputStream pipe = Files.newOutputStream(file)) {
+                    write(client, pipe, Format.CSV);
+                }
+            } else {
+                writeFile(client);
+            }
+            summary = "Exported " + progress.summary(written.get()) + ".";
+        }
+        if (toOutput) {
+            terminal().say(summary);
+        } else if (json) {
+            terminal().printJson(Map.of("exported", written.get()));
+        } else {
+            terminal().print(summary);
+        }
+        return Exit.OK;
+    }
+
+    /** A failed export must neither pass for a backup nor destroy the last one. */
+    private void writeFile(MeanderClient client) throws IOException {
+        Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+        partial.toFile().deleteOnExit();
+        try (FileOutputStream out = new FileOutputStream(partial.toFile())) {
+            write(client, out, Format.CSV);
+            out.getFD().sync();
+        }
+        Files.move(partial, file, ATOMIC_MOVE);
+    }
+
+    private void write(MeanderClient client, OutputStream out, Format otherwise) throws IOException {
+        OutputStream packed = Format.isCompressed(file.toString()) ? new GZIPOutputStream(out, 1 << 16) : out;
+        ItemWriter writer = ItemWriter.of(
+                Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise), packed);
+        client.export(layers, page -> {
+            page.forEach(writer::write);
+            written.addAndGet(page.size());
+        });
+        writer.finish();
+        if (packed instanceof GZIPOutputStream gzip) {
+            gzip.finish();
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package dev.meander.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.CountingInputStream;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
+import dev.meander.transfer.BadFileException;
+import dev.meander.transfer.Field;
+import dev.meander.transfer.Format;
+import dev.meander.transfer.ItemReader;
+import dev.meander.transfer.ItemWriter;
+import dev.meander.transfer.Layout;
+import dev.meander.transfer.Loader;
+import dev.meander.transfer.ReadOptions;
+import dev.meander.transfer.Report;
+import dev.meander.transfer.Row;
+import dev.meander.transfer.Sample;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "import", description = "Load a CSV, TSV, GeoJSON or JSON Lines file. Safe to run twice.")
+final class ImportCommand extends ClientCommand implements Report {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    /** A file this small is loaded before its ranges could be laid out. */
+    private static final long MIN_LAYOUT_BYTES = 1 << 20;
+
+    @Parameters(paramLabel = "FILE", description = "May be gzipped; - reads standard input.")
+    private Path file = Path.of("");
+
+    @Option(
+            names = {"-l", "--layer"},
+            description = "For rows that name none. Default: default.")
+    private @Nullable String layer;
+
+    @Option(names = "--format", description = "csv, tsv, geojson or jsonl. Default: by the file's name and content.")
+    private @Nullable Format format;
+
+    @Option(names = "--encoding", paramLabel = "NAME", description = "Such as windows-1252. Default: UTF-8.")
+    private Charset encoding = UTF_8;
+
+    @Option(names = "--rest-as-value", description = "Store all other columns in the value, as a JSON object.")
+    private boolean restAsValue;
+
+    @Option(names = "--verbatim", description = "Keep the apostrophes that an export puts before formulas.")
+    private boolean verbatim;
+
+    @Option(names = "--dry-run", description = "Check the file and save nothing. Needs no cluster.")
+    private boolean dryRun;
+
+    @Option(names = "--print", description = "A dry run that prints the items it would save, as JSON Lines.")
+    private boolean print;
+
+    @Option(names = "--no-layout", description = "Do not split and place ranges in advance.")
+    private boolean noLayout;
+
+    private final Map<Field, String> columns = new EnumMap<>(Field.class);
+    private long badRows;
+
+    @Option(names = "--id-column", paramLabel = "C", description = "A column's name, or its number from 1.")
+    void idColumn(String column) {
+        choose(Field.ID, column);
+    }
+
+    @Option(names = "--lat-column", paramLabel = "C", description = "Likewise for the latitude.")
+    void latColumn(String column) {
+        choose(Field.LAT, column);
+    }
+
+    @Option(names = "--lon-column", paramLabel = "C", description = "Likewise for the longitude.")
+    void lonColumn(String column) {
+        choose(Field.LON, column);
+    }
+
+    @Option(names = "--value-column", paramLabel = "C", description = "Likewise for the value; '' for none.")
+    void valueColumn(String column) {
+        choose(Field.VALUE, column);
+    }
+
+    @Option(names = "--layer-column", paramLabel = "C", description = "Likewise for the layer; '' for none.")
+    void layerColumn(String column) {
+        choose(Field.LAYER, column);
+    }
+
+    private void choose(Field field, @Nullable String column) {
+        if (column != null) {
+            columns.put(field, column);
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException(file + " is a folder, not a file");
+        }
+        try (InputStream in = isInput() ? terminal().in() : Files.newInputStream(file)) {
+            dryRun |= print;
+            if (dryRun) {
+                check(in);
+            } else {
+                load(in);
+            }
+        }
+        return badRows == 0 ? Exit.OK : Exit.BAD_ROWS;
+    }
+
+    private void check(InputStream in) throws IOException {
+        AtomicLong valid = new AtomicLong();
+        ItemWriter printer = ItemWriter.of(Format.JSONL, terminal().out());
+        Consumer<Row> sink = row -> {
+            valid.incrementAndGet();
+            if (print) {
+                printer.write(new Item(row.layer(), row.id(), row.lat(), row.lon(), row.value(), 0));
+            }
+        };
+        try {
+            transfer(in, sink, () -> {}, valid::get);
+        } finally {
+            printer.finish();
+        }
+    }
+
+    private void load(InputStream in) throws IOException {
+        try (MeanderClient client = cluster.connect()) {
+            // Fails soon where there is no cluster, which the loader would wait for.
+            client.async().ready().join();
+            if (!noLayout && size() >= MIN_LAYOUT_BYTES) {
+                layOut(client);
+            }
+            Loader loader = new Loader(client.async()::batch, PATIENCE);
+            transfer(in, loader, loader::finish, loader::saved);
+        }
+    }
+
+    private void layOut(MeanderClient client) throws IOException {
+        try {
+            Sample sample = Sample.of(file, options());
+            terminal().say("Laying out ranges for about " + Terminal.number(sample.items()) + " items...");
+            if (!Layout.prepare(client, sample)) {
+                note("the ranges are still being laid out, so the import starts slowly");
+            }
+        } catch (BadFileException e) {
+            // The import meets the same fault, and says what it saved before it.
+            note("the file could not be sampled");
+        } catch (MeanderException e) {
+            if (e.code() == ErrorCode.UNAUTHORIZED) {
+                throw e;
+            }
+            note("the ranges could not be laid out, so the import may be slow: " + e.getMessage());
+        }
+    }
+
+    private void transfer(InputStream in, Consumer<Row> sink, Runnable finish, LongSupplier done) throws IOException {
+        CountingInputStream counted = new CountingInputStream(in);
+        double size = size();
+        String summary;
+        double seconds;
+        try (Progress progress = new Progress(terminal(), done, () -> size == 0 ? 0 : counted.getCount() / size)) {
+            try {
+                ItemReader.read(file.toString(), counted, options(), this, sink);
+            } catch (BadFileException | IOException e) {
+                finish.run();
+                throw new IllegalArgumentException(
+                        label() + ": " + e.getMessage()
+                                + (dryRun || done.getAsLong() == 0
+                                        ? ""
+                                        : ". The " + Terminal.number(done.getAsLong()) + " items before it are saved"),
+                        e);
+            }
+            finish.run();
+            summary = progress.summary(done.getAsLong());
+            seconds = progress.seconds();
+        }
+        String result = (dryRun ? "Checked " : "Imported ")
+                + summary
+                + (badRows == 0 ? "." : ". Bad rows left out: " + Terminal.number(badRows) + ".");
+        if (print) {
+            terminal().say(result);
+        } else if (json) {
+            terminal()
+                    .printJson(Map.of(
+                            dryRun ? "valid" : "imported", done.getAsLong(), "bad_rows", badRows, "seconds", seconds));
+        } else {
+            terminal().print(result);
+        }
+    }
+
+    @Override
+    public void badRow(long line, String why) {
+        badRows++;
+        terminal().say(label() + ": line " + line + ": " + why);
+    }
+
+    @Override
+    public void note(String text) {
+        terminal().say("note: " + text);
+    }
+
+    private ReadOptions options() {
+        return new ReadOptions(format, encoding, layer, columns, restAsValue, verbatim);
+    }
+
+    private boolean isInput() {
+        return file.toString().equals("-");
+    }
+
+    private String label() {
+        return isInput() ? "input" : file.toString();
+    }
+
+    /** 0 for a pipe, which can be read only once. */
+    private long size() throws IOException {
+        return !isInput() && Files.isRegularFile(file) ? Files.size(file) : 0;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.meander.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import dev.meander.gateway.json.ItemsJson;
+import dev.meander.gateway.json.Json;
+import dev.meander.protocol.ItemName;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands on one item. Their JSON is the HTTP gateway's. */
+final class ItemCommands {
+    private ItemCommands() {}
+
+    static String describe(byte[] value) {
+        return Utf8.isWellFormed(value)
+                ? Terminal.visible(new String(value, UTF_8))
+                : "(" + value.length + " bytes, not text)";
+    }
+
+    abstract static class OnItem extends ClientCommand {
+        @Parameters(index = "0", paramLabel = "ID")
+        String id = "";
+
+        @Option(
+                names = {"-l", "--layer"},
+                description = "Default: default.")
+        String layer = Item.DEFAULT_LAYER;
+
+        final String name() {
+            return Terminal.visible(layer + "/" + id);
+        }
+    }
+
+    abstract static class Change extends OnItem {
+        @Option(names = "--if-version", paramLabel = "V", description = "Only if the item has exactly this version.")
+        @Nullable
+        Long ifVersion;
+
+        final Outcome send(Write write) {
+            Write conditional = ifVersion == null ? write : write.ifVersion(ifVersion);
+            try (MeanderClient client = cluster.connect()) {
+                return client.write(conditional);
+            }
+        }
+    }
+
+    @Command(name = "put", description = "Insert or move an item.")
+    static final class Put extends Change {
+        @Parameters(index = "1", paramLabel = "LAT")
+        private double lat;
+
+        @Parameters(index = "2", paramLabel = "LON")
+        private double lon;
+
+        @Parameters(index = "3", arity = "0..1", paramLabel = "VALUE", description = "Text. Default: empty.")
+        private @Nullable String text;
+
+        @Option(
+                names = "--value-file",
+                paramLabel = "FILE",
+                description = "Take the value from a file, or - for input.")
+        private @Nullable Path valueFile;
+
+        @Option(names = "--if-absent", description = "Only if there is no such item.")
+        private boolean ifAbsent;
+
+        @Option(names = "--if-present", description = "Only if there is such an item.")
+        private boolean ifPresent;
+
+        @Override
+        public Integer call() throws IOException {
+            if ((ifAbsent ? 1 : 0) + (ifPresent ? 1 : 0) + (ifVersion == null ? 0 : 1) > 1) {
+                throw new IllegalArgumentException("give only one of --if-absent, --if-present and --if-version");
+            }
+            Write write = Write.put(layer, id, lat, lon, value());
+            Outcome outcome = send(ifAbsent ? write.ifAbsent() : ifPresent ? write.ifPresent() : write);
+            if (json) {
+                terminal().print(Json.saved(outcome));
+            } else {
+                terminal().print("Saved " + name() + " as version " + outcome.version() + ".");
+            }
+            return Exit.OK;
+        }
+
+        private byte[] value() throws IOException {
+            if (valueFile == null) {
+                return text == null ? new byte[0] : text.getBytes(UTF_8);
+            }
+            if (text != null) {
+                throw new IllegalArgumentException("give VALUE or --value-file, not both");
+            }
+            try (InputStream in =
+                    valueFile.toString().equals("-") ? terminal().in() : Files.newInputStream(valueFile)) {
+                byte[] value = in.readNBytes(ItemName.MAX_VALUE_BYTES);
+                if (in.read() >= 0) {
+                    throw new MeanderException(
+                            ErrorCode.TOO_LARGE, "the value is over the limit of " + value.length + " bytes");
+                }
+                return value;
+            }
+        }
+    }
+
+    @Command(name = "delete", description = "Delete an item, if there is one.")
+    static final class Delete extends Change {
+        @Override
+        public Integer call() {
+            Outcome outcome = send(Write.delete(layer, id));
+            if (json) {
+                terminal().print(Json.deleted(outcome));
+            } else {
+                terminal().print((outcome.existed() ? "Deleted " : "There was no ") + name() + ".");
+            }
+            return Exit.OK;
+        }
+    }
+
+    @Command(name = "get", description = "Show an item.")
+    static final class Get extends OnItem {
+        @Option(names = "--geojson", description = "Print a GeoJSON feature.")
+        private boolean geoJson;
+
+        @Option(names = "--raw", description = "Print the value's bytes, and nothing else.")
+        private boolean raw;
+
+        @Override
+        public Integer call() {
+            Item item;
+            try (MeanderClient client = cluster.connect()) {
+                item = client.get(layer, id)
+                        .orElseThrow(() -> new MeanderException(ErrorCode.NOT_FOUND, "there is no item " + name()));
+            }
+            if (raw) {
+                terminal().write(item.value());
+            } else if (json || geoJson) {
+                terminal().print(ItemsJson.item(item, new ItemsJson.Style(geoJson, true, true)));
+            } else {
+                terminal().print(name() + " at " + item.lat() + ", " + item.lon() + ", version " + item.version());
+                if (item.value().length > 0) {
+                    terminal().print(describe(item.value()));
+                }
+            }
+            return Exit.OK;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.meander.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import dev.meander.bench.BenchCommand;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.gateway.json.Json;
+import dev.meander.launch.GatewayProcess;
+import dev.meander.launch.LaunchException;
+import dev.meander.launch.Messages;
+import dev.meander.launch.ServerProcess;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code meander} command. */
+@Command(
+        name = "meander",
+        description = "A distributed store for items that have a place. To see it work: meander demo",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = "%nIn a checkout, also: test, lint, release. Any command explains itself with --help.",
+        subcommands = {
+            ClusterCommand.class,
+            ItemCommands.Put.class,
+            ItemCommands.Get.class,
+            ItemCommands.Delete.class,
+            SearchCommands.Near.class,
+            SearchCommands.Box.class,
+            ImportCommand.class,
+            ExportCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            ServerProcess.class,
+            GatewayProcess.class,
+            CredentialsCommand.class,
+            BenchCommand.class
+        })
+public final class Main {
+    final Terminal terminal;
+
+    private Main(Terminal terminal) {
+        this.terminal = terminal;
+    }
+
+    public static void main(String[] args) {
+        BufferedOutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+        System.exit(run(new Terminal(System.in, out, System.err, Terminal.isWatched()), args));
+    }
+
+    static int run(Terminal terminal, String... args) {
+        Main main = new Main(terminal);
+        CommandLine line = new CommandLine(main)
+                // An id or a value may begin with @.
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOut(new PrintWriter(terminal.out(), true, UTF_8))
+                .setErr(new PrintWriter(terminal.err(), true, UTF_8))
+                .setParameterExceptionHandler((wrong, _) -> main.misused(wrong))
+                .setExecutionExceptionHandler((failure, _, parsed) -> main.failed(failure, parsed));
+        addHelp(line);
+        line.getCommandSpec()
+                .version("meander "
+                        + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "dev"))
+                .addOption(OptionSpec.builder("--version")
+                        .versionHelp(true)
+                        .description("Show the version.")
+                        .build());
+        int status = line.execute(args.length == 0 ? new String[] {"--help"} : args);
+        try {
+            terminal.flush();
+            return status;
+        } catch (UncheckedIOException e) {
+            return status == Exit.OK ? main.failed(e, line.getParseResult()) : status;
+        }
+    }
+
+    private static void addHelp(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Show this help.")
+                            .build());
+        }
+        command.getCommandSpec()
+                .usageMessage()
+                .abbreviateSynopsis(true)
+                .width(100)
+                .longOptionsMaxWidth(28);
+        command.getSubcommands().values().forEach(Main::addHelp);
+    }
+
+    private int misused(ParameterException wrong) {
+        CommandLine command = wrong.getCommandLine();
+        terminal.say("meander: " + Terminal.visible(Messages.of(wrong)));
+        if (!UnmatchedArgumentException.printSuggestions(wrong, command.getErr())) {
+            terminal.say("Usage: " + command.getHelp().synopsis(0).strip());
+        }
+        terminal.say("For more: " + command.getCommandSpec().qualifiedName() + " --help");
+        return Exit.INVALID;
+    }
+
+    private int failed(Throwable thrown, ParseResult parsed) {
+        Throwable failure =
+                thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        Throwable root = Throwables.getRootCause(failure);
+        if (root instanceof IOException && "Broken pipe".equals(root.getMessage())) {
+            // The reader, such as head, has had enough.
+            return Exit.FAILED;
+        }
+        terminal.say("meander: " + Messages.of(failure));
+        if (failure instanceof MeanderException refusal) {
+            explain(refusal, parsed.asCommandLineList().getLast().getCommand());
+            return Exit.of(refusal.code());
+        }
+        if (failure instanceof IllegalArgumentException) {
+            return Exit.INVALID;
+        }
+        if (!(failure instanceof LaunchException || root instanceof IOException)) {
+            failure.printStackTrace(terminal.err());
+        }
+        return Exit.FAILED;
+    }
+
+    private void explain(MeanderException refusal, Object command) {
+        if (!(command instanceof ClientCommand failed)) {
+            return;
+        }
+        if (failed.json) {
+            terminal.print(Json.error(refusal));
+        }
+        if (refusal.code() == ErrorCode.UNAVAILABLE) {
+            failed.cluster
+                    .local()
+                    .filter(local -> local.names().stream()
+                            .allMatch(name -> local.process(name).isEmpty()))
+                    .ifPresent(local -> terminal.say(
+                            "The cluster is not running. To start it: meander cluster start --dir " + local.dir()));
+        }
+    }
+}

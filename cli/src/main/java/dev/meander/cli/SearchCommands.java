@@ -1,0 +1,171 @@
+package dev.meander.cli;
+
+import dev.meander.client.Answer;
+import dev.meander.client.Cursor;
+import dev.meander.client.Explain;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.Search;
+import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.json.ItemsJson;
+import dev.meander.gateway.json.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The searches. Answers are printed a page at a time, so their size is not bounded by memory. */
+final class SearchCommands {
+    private SearchCommands() {}
+
+    abstract static class Find extends ClientCommand {
+        @Option(
+                names = {"-l", "--layer"},
+                description = "Only this layer; may be repeated. Default: all.")
+        private List<String> layers = new ArrayList<>();
+
+        @Option(names = "--count", description = "Print only how many there are.")
+        private boolean count;
+
+        @Option(names = "--no-values", description = "Leave the values out.")
+        private boolean noValues;
+
+        @Option(names = "--geojson", description = "Print a GeoJSON feature collection.")
+        private boolean geoJson;
+
+        @Option(names = "--explain", description = "Also show the ranges read and the servers contacted.")
+        private boolean explain;
+
+        private @Nullable Answer lastPage;
+        private long found;
+
+        abstract Search area();
+
+        @Override
+        public final Integer call() {
+            Search search = area().layers(layers);
+            try (MeanderClient client = cluster.connect()) {
+                if (count && json) {
+                    terminal().print(Json.count(client.count(search)));
+                } else if (count) {
+                    terminal().print(Long.toString(client.count(search)));
+                } else if (json || geoJson) {
+                    printJson(client, noValues ? search.withoutValues() : search);
+                } else {
+                    printText(client, noValues ? search.withoutValues() : search);
+                }
+            }
+            return Exit.OK;
+        }
+
+        private void printJson(MeanderClient client, Search search) {
+            Bytes text = new Bytes();
+            ItemsJson items = new ItemsJson(new ItemsJson.Style(geoJson, !noValues, true), text);
+            items.begin();
+            client.stream(search, page -> {
+                lastPage = page;
+                for (Cursor row = page.cursor(); row.next(); ) {
+                    items.add(row);
+                }
+                terminal().write(text.take());
+            });
+            items.end(explanation());
+            terminal().print(text.take());
+        }
+
+        private void printText(MeanderClient client, Search search) {
+            client.stream(search, page -> {
+                lastPage = page;
+                for (Cursor row = page.cursor(); row.next(); found++) {
+                    terminal()
+                            .print(String.join(
+                                    "\t",
+                                    Terminal.visible(row.layer()),
+                                    Terminal.visible(row.id()),
+                                    Double.toString(row.lat()),
+                                    Double.toString(row.lon()),
+                                    Terminal.decimal(row.distanceMeters(), 1) + " m",
+                                    ItemCommands.describe(row.value())));
+                }
+            });
+            terminal().flush();
+            Explain how = explanation();
+            terminal()
+                    .say(Terminal.number(found)
+                            + (found == 1 ? " item" : " items")
+                            + (how == null ? "" : ", from ranges " + how.ranges() + " on servers " + how.servers()));
+        }
+
+        private @Nullable Explain explanation() {
+            return explain && lastPage != null ? lastPage.explain() : null;
+        }
+    }
+
+    @Command(name = "near", description = "Find the items within a radius, or the nearest of them.")
+    static final class Near extends Find {
+        private static final Pattern DISTANCE = Pattern.compile("(-?\\d*\\.?\\d+(?:e[+-]?\\d+)?) ?(m|km|mi|ft|)");
+
+        @Parameters(index = "0", paramLabel = "LAT")
+        private double lat;
+
+        @Parameters(index = "1", paramLabel = "LON")
+        private double lon;
+
+        @Parameters(index = "2", paramLabel = "RADIUS", description = "Metres, or with a unit: 500m, 2km, 3mi, 90ft.")
+        private String radius = "";
+
+        @Option(
+                names = {"-n", "--limit"},
+                paramLabel = "N",
+                description = "Only the nearest N, sorted.")
+        private @Nullable Integer limit;
+
+        @Option(names = "--sort", description = "Nearest first. The whole answer must then fit in memory.")
+        private boolean sort;
+
+        @Override
+        Search area() {
+            Search circle = Search.circle(lat, lon, meters(radius));
+            return limit != null ? circle.nearest(limit) : sort ? circle.sorted() : circle;
+        }
+
+        private static double meters(String text) {
+            Matcher parts = DISTANCE.matcher(text.toLowerCase(Locale.ROOT));
+            if (!parts.matches()) {
+                throw new IllegalArgumentException(
+                        "the radius must be like 500, 500m, 1.5km, 3mi or 90ft, not " + text);
+            }
+            return Double.parseDouble(parts.group(1))
+                    * switch (parts.group(2)) {
+                        case "km" -> 1000;
+                        case "mi" -> 1609.344;
+                        case "ft" -> 0.3048;
+                        default -> 1;
+                    };
+        }
+    }
+
+    @Command(name = "box", description = "Find the items in a box. WEST above EAST crosses the antimeridian.")
+    static final class Box extends Find {
+        @Parameters(index = "0", paramLabel = "SOUTH")
+        private double south;
+
+        @Parameters(index = "1", paramLabel = "WEST")
+        private double west;
+
+        @Parameters(index = "2", paramLabel = "NORTH")
+        private double north;
+
+        @Parameters(index = "3", paramLabel = "EAST")
+        private double east;
+
+        @Override
+        Search area() {
+            return Search.box(south, west, north, east);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.meander.cli;
+
+import static dev.meander.cli.Terminal.number;
+
+import dev.meander.client.MeanderClient;
+import dev.meander.gateway.json.Json;
+import dev.meander.wire.ClusterStatus;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the servers, what is wrong, and what to do about it.")
+final class StatusCommand extends ClientCommand {
+    @Option(names = "--ranges", description = "List every range too.")
+    private boolean ranges;
+
+    @Override
+    public Integer call() {
+        ClusterStatus status;
+        try (MeanderClient client = cluster.connect()) {
+            status = client.status();
+        }
+        if (json) {
+            terminal().print(Json.status(status));
+        } else {
+            print(status);
+        }
+        return status.getServing() ? Exit.OK : Exit.UNAVAILABLE;
+    }
+
+    static long items(ClusterStatus status) {
+        return status.getRangesList().stream()
+                .filter(range -> range.getKind().equals("ground"))
+                .mapToLong(ClusterStatus.Range::getItems)
+                .sum();
+    }
+
+    private void print(ClusterStatus status) {
+        Terminal out = terminal();
+        out.print(verdict(status) + ": " + (status.getCurrent() ? number(items(status)) + " items in " : "")
+                + number(status.getRangeCount()) + " ranges, after " + number(status.getSplits()) + " splits, "
+                + number(status.getMerges()) + " merges and " + number(status.getMoves()) + " moves.");
+        print(servers(status).lines());
+        if (ranges) {
+            print(ranges(status).lines());
+        }
+        for (ClusterStatus.Problem problem : status.getProblemsList()) {
+            print(List.of(
+                    "Problem: " + Terminal.visible(problem.getWhat()),
+                    "  To do: " + Terminal.visible(problem.getRemedy())));
+        }
+        cluster.local()
+                .ifPresent(local -> local.names().stream()
+                        .filter(name -> local.process(name).isEmpty())
+                        .forEach(name -> print(List.of(
+                                name + " is not running. Its log is " + local.log(name),
+                                "  To start it: meander cluster start-node " + name + " --dir " + local.dir()))));
+    }
+
+    private void print(List<String> paragraph) {
+        terminal().print("");
+        paragraph.forEach(terminal()::print);
+    }
+
+    private static String verdict(ClusterStatus status) {
+        if (!status.getServing()) {
+            return "NOT FULLY SERVING";
+        }
+        if (status.getProblemsCount() > 0) {
+            return "Serving, with problems";
+        }
+        return status.getSettled() ? "Healthy" : "Healthy, and rebalancing";
+    }
+
+    private static Table servers(ClusterStatus status) {
+        Table table = new Table(4, "SERVER", "ZONE", "ADDRESS", "STATE", "ITEMS", "MB", "REPLICAS", "LEADS", "LOAD");
+        for (ClusterStatus.Node node : status.getNodesList()) {
+            table.add(
+                    node.getName(),
+                    node.getZone(),
+                    node.getAddress(),
+                    node.getState(),
+                    number(node.getItems()),
+                    number(node.getBytes() / 1_000_000),
+                    number(node.getReplicas()),
+                    number(node.getLeaders()),
+                    Math.round(node.getWork() / 1e4) + "%");
+        }
+        return table;
+    }
+
+    private static Table ranges(ClusterStatus status) {
+        Table table = new Table(4, "RANGE", "KIND", "LEADER", "REPLICAS", "ITEMS", "WRITES/S", "HEAT");
+        for (ClusterStatus.Range range : status.getRangesList()) {
+            table.add(
+                    Long.toString(range.getId()),
+                    range.getKind(),
+                    range.getLeader().isEmpty() ? "none" : range.getLeader(),
+                    String.join(",", range.getReplicasList())
+                            + (range.getLearnersCount() == 0 ? "" : " +" + String.join(",", range.getLearnersList())),
+                    number(range.getItems()),
+                    number((long) range.getWrites()),
+                    Math.round(range.getHeat() * 100) + "%");
+        }
+        return table;
+    }
+}

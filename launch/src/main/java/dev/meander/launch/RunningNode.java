@@ -1,0 +1,133 @@
+package dev.meander.launch;
+
+import com.google.common.base.Throwables;
+import dev.meander.net.NettyRuntime;
+import dev.meander.net.Security;
+import dev.meander.server.Node;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.storage.DamagedDiskException;
+import dev.meander.storage.FileDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node on real sockets and a real disk: from its start until it is stopped, refused or rebuilt. */
+final class RunningNode implements Node.Owner, AutoCloseable {
+    enum Fate {
+        STOPPED,
+        REFUSED,
+        REBUILD
+    }
+
+    record End(Fate fate, String reason) {}
+
+    private static final long HAND_OVER_SECONDS = 10;
+
+    final NettyRuntime runtime;
+    final CompletableFuture<End> ended = new CompletableFuture<>();
+    private @Nullable FileDisk disk;
+    private volatile @Nullable Node node;
+
+    RunningNode(Security security, Consumer<Throwable> crash) {
+        runtime = NettyRuntime.start("server", security, failure -> {
+            if (failure instanceof DamagedDiskException) {
+                rebuild(Messages.of(failure));
+            } else if (!ended.isDone()) {
+                crash.accept(failure);
+            }
+        });
+    }
+
+    /** False if its life ended before it could listen. */
+    boolean start(NodeConfig config, Path dir) throws IOException {
+        try {
+            FileDisk opened = FileDisk.open(dir, runtime, failure -> rebuild("the disk failed: " + failure));
+            disk = opened;
+            CompletableFuture<Void> started = CompletableFuture.runAsync(
+                    () -> {
+                        Node fresh = new Node(config, runtime, runtime, opened, this);
+                        fresh.start();
+                        node = fresh;
+                    },
+                    runtime);
+            CompletableFuture.anyOf(started, ended).join();
+        } catch (DamagedDiskException e) {
+            rebuild(Messages.of(e));
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof DamagedDiskException damage)) {
+                Throwables.throwIfUnchecked(e.getCause() == null ? e : e.getCause());
+                throw e;
+            }
+            rebuild(Messages.of(damage));
+        } catch (RejectedExecutionException e) {
+            if (!ended.isDone()) {
+                throw e;
+            }
+        }
+        return !ended.isDone();
+    }
+
+    boolean isStarted() {
+        return node != null;
+    }
+
+    /** Runs the question on the loop. Empty if there is no node yet, or it does not answer soon. */
+    <T> Optional<T> ask(Function<Node, T> question) {
+        Node asked = node;
+        if (asked == null) {
+            return Optional.empty();
+        }
+        try {
+            return CompletableFuture.supplyAsync(() -> Optional.of(question.apply(asked)), runtime)
+                    .completeOnTimeout(Optional.empty(), 2, TimeUnit.SECONDS)
+                    .join();
+        } catch (RejectedExecutionException closed) {
+            return Optional.empty();
+        }
+    }
+
+    /** Hands leaders and leases to other servers, and then ends. */
+    void stop() {
+        End stopped = new End(Fate.STOPPED, "");
+        var unused = ended.completeOnTimeout(stopped, HAND_OVER_SECONDS, TimeUnit.SECONDS);
+        Optional<Boolean> begun = ask(running -> {
+            running.handOver(() -> end(stopped));
+            return true;
+        });
+        if (begun.isEmpty()) {
+            ended.complete(stopped);
+        }
+    }
+
+    @Override
+    public void rebuild(String reason) {
+        end(new End(Fate.REBUILD, reason));
+    }
+
+    @Override
+    public void refuse(String reason) {
+        end(new End(Fate.REFUSED, reason));
+    }
+
+    private void end(End end) {
+        ended.complete(end);
+        if (runtime.inLoop()) {
+            runtime.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+        if (disk != null) {
+            disk.close();
+        }
+    }
+}
