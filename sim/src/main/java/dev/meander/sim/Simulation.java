@@ -1,0 +1,111 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.client.ClientOptions;
+import dev.meander.server.config.Settings;
+import dev.meander.sim.cluster.Aftermath;
+import dev.meander.sim.cluster.Meddler;
+import dev.meander.sim.cluster.Nemesis;
+import dev.meander.sim.cluster.RoutingCheck;
+import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.load.Workload;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: form a cluster, load it while faults and rebalancing go on, heal it, and check everything. */
+public final class Simulation {
+    private static final long MAX_EVENTS = 20_000_000;
+
+    /** The failure is null when every check passed. */
+    public record Result(
+            long seed,
+            long fingerprint,
+            SortedMap<String, Long> counts,
+            @Nullable Throwable failure) {}
+
+    private final World world;
+    private final Profile profile;
+    private final SimCluster cluster;
+
+    private Simulation(World world) {
+        this.world = world;
+        this.profile = Profile.draw(world);
+        SimNetwork network = new SimNetwork(world, profile.linkBufferBytes());
+        network.setWeather(new SimNetwork.Weather(profile.latencyNanos(), 0, 0));
+        this.cluster = new SimCluster(world, network, new Settings(profile.settings()), profile.zones());
+    }
+
+    public static Result run(long seed, @Nullable PrintStream trace) {
+        World world = new World(seed, trace);
+        world.limitEvents(MAX_EVENTS);
+        Throwable failure = null;
+        try {
+            new Simulation(world).run();
+        } catch (AssertionError | RuntimeException e) {
+            failure = e;
+        }
+        world.count("run.events", world.events());
+        world.count("run.seconds", world.now() / SECONDS);
+        return new Result(seed, world.fingerprint(), world.counts(), failure);
+    }
+
+    private void run() {
+        world.trace(profile::toString);
+        RoutingCheck routing = new RoutingCheck(cluster);
+        cluster.startServers(profile.servers());
+        cluster.machines.forEach(machine -> machine.drive.syncNanos = profile.syncNanos());
+        boolean calm = profile.faults().isEmpty();
+        if (profile.formFirst() || calm) {
+            cluster.await("the cluster to form", 60, cluster::fullyReplicated);
+        }
+        // The founder must get its first write onto its disk, for nobody will tell it to found the cluster again.
+        world.runFor(SECONDS);
+        for (int i = 0; i < profile.clients(); i++) {
+            cluster.addClient(options -> bend(options, calm));
+        }
+        if (calm) {
+            forbidFailures();
+            routing.start();
+        }
+        Workload workload = new Workload(world, cluster.clients.stream().toList());
+        Meddler meddler = new Meddler(cluster, profile.orders(), workload::groundKey, profile.orderGapNanos());
+        Nemesis nemesis = new Nemesis(cluster, meddler, workload.towns(), profile.longestFaultNanos());
+        workload.start();
+        meddler.start();
+        for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {
+            world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));
+            if (!calm) {
+                nemesis.inject(world.pick(profile.faults()));
+            }
+        }
+        world.runFor(world.between(MILLIS, profile.faultGapNanos()));
+        workload.stop();
+        meddler.stop();
+        nemesis.repairAll();
+        world.trace(() -> "FAULTS END");
+        new Aftermath(cluster, routing).check(workload.towns());
+    }
+
+    private ClientOptions bend(ClientOptions options, boolean calm) {
+        return options.withHedging(world.chance(0.7))
+                .withPageBytes(world.chance(0.3) ? options.pageBytes() : (int) world.between(50, 5000))
+                .withTimeout(
+                        calm || world.chance(0.6) ? options.timeout() : Duration.ofMillis(world.between(200, 20_000)));
+    }
+
+    /** Rebalancing alone may delay a call, but never fail it. */
+    private void forbidFailures() {
+        world.count("run.without-faults");
+        cluster.clients.forEach(client -> client.onFailure(error -> {
+            throw new Violation(
+                    "failure without a fault", error.code() + ": " + error.getMessage() + cluster.describe());
+        }));
+    }
+}

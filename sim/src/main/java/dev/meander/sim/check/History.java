@@ -1,0 +1,60 @@
+package dev.meander.sim.check;
+
+import dev.meander.client.Hit;
+import dev.meander.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Every call of every client, with the true times at which it began and ended. */
+public final class History {
+    private final Map<Name, Timeline> items = new LinkedHashMap<>();
+    private final List<Read> reads = new ArrayList<>();
+    private int lastTag;
+
+    public Change begin(Name name, @Nullable Point place, int padding, Change.Condition condition, long now) {
+        Change change = new Change(++lastTag, name, place, padding, condition, now);
+        items.computeIfAbsent(name, Timeline::new).add(change);
+        return change;
+    }
+
+    public void end(Change change, Change.Outcome outcome, long version, boolean existed, long now) {
+        change.outcome = outcome;
+        change.version = version;
+        change.existed = existed;
+        change.end = now;
+    }
+
+    public void add(Read read) {
+        reads.add(read);
+    }
+
+    public Set<Name> names() {
+        return items.keySet();
+    }
+
+    /**
+     * Returns how many times a read was obliged to return an item, which says how much the check could have seen.
+     *
+     * @throws Violation at the first broken promise
+     */
+    public long check() {
+        // A write of unknown outcome gets its place in the item's order from any read that saw it, however late.
+        for (Read read : reads) {
+            for (Hit hit : read.hits()) {
+                Timeline timeline = items.get(Name.of(hit.item()));
+                if (timeline == null) {
+                    throw new Violation("never written", hit.item() + " came back: " + read);
+                }
+                timeline.observe(hit.item(), read);
+            }
+        }
+        items.values().forEach(WriteCheck::check);
+        return reads.stream()
+                .mapToLong(read -> new ReadCheck(read, items).check())
+                .sum();
+    }
+}

@@ -1,0 +1,123 @@
+package dev.meander.sim.check;
+
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.sim.check.Area.Circle;
+import dev.meander.sim.world.Violation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Holds one read to the promises. Each item may be in the state left by its last write acknowledged before the read
+ * began, or by any write that overlaps the read. It must be returned if all of those match, and only as one that does.
+ */
+final class ReadCheck {
+    private final Read read;
+    private final Read.Question question;
+    private final Map<Name, Timeline> items;
+
+    ReadCheck(Read read, Map<Name, Timeline> items) {
+        this.read = read;
+        this.question = read.question();
+        this.items = items;
+    }
+
+    /** Returns how many items the read was obliged to return. */
+    long check() {
+        Map<Name, Item> returned = new HashMap<>();
+        for (Hit hit : read.hits()) {
+            Name name = Name.of(hit.item());
+            if (returned.put(name, hit.item()) != null) {
+                throw new Violation("nothing twice", name + " came back twice: " + read);
+            }
+            if (!question.concerns(name)) {
+                throw new Violation("nothing outside", name + " was not asked for: " + read);
+            }
+        }
+        checkDistances();
+        long obliged = 0;
+        long allowed = 0;
+        for (Map.Entry<Name, Timeline> entry : items.entrySet()) {
+            if (!question.concerns(entry.getKey())) {
+                continue;
+            }
+            Timeline timeline = entry.getValue();
+            List<Change> states = timeline.visible(read.begin(), read.end());
+            Item item = returned.get(entry.getKey());
+            boolean required = read.whole() && states.stream().allMatch(this::mustMatch);
+            obliged += required ? 1 : 0;
+            allowed += states.stream().anyMatch(this::mayMatch) ? 1 : 0;
+            if (item != null) {
+                checkCopy(timeline, states, item);
+            } else if (required && question.kind() != Read.Kind.COUNT) {
+                throw timeline.violation("missing item", "not in the answer: " + read);
+            }
+        }
+        if (read.count() < obliged || read.count() > allowed) {
+            throw new Violation("wrong count", "expected " + obliged + " to " + allowed + ": " + read);
+        }
+        return obliged;
+    }
+
+    private void checkCopy(Timeline timeline, List<Change> states, Item item) {
+        Change source = states.stream()
+                .filter(state -> Timeline.isCopy(item, state, question.values()))
+                .findAny()
+                .orElseThrow(() -> timeline.violation("stale item", item + " came back: " + read));
+        if (!mayMatch(source)) {
+            throw timeline.violation("nothing outside", item + " came back: " + read);
+        }
+    }
+
+    private boolean mayMatch(Change state) {
+        return state.place != null && question.area().mayHold(state.place);
+    }
+
+    private boolean mustMatch(Change state) {
+        Point place = state.place;
+        if (place == null || !question.area().mustHold(place)) {
+            return false;
+        }
+        if (question.limit() == 0 || read.hits().size() < question.limit()) {
+            return true;
+        }
+        Hit last = read.hits().getLast();
+        if (place.isAt(last.item().lat(), last.item().lon())) {
+            // A limit that cuts through a pile takes the lowest keys, whatever the ranges.
+            long hash = state.name.stored().hash();
+            return read.hits().stream()
+                    .map(Hit::item)
+                    .anyMatch(chosen -> place.isAt(chosen.lat(), chosen.lon())
+                            && hash < Name.of(chosen).stored().hash());
+        }
+        return question.area() instanceof Circle circle
+                && circle.centre().metersTo(place) < last.distanceMeters() - Area.SLACK_METERS;
+    }
+
+    private void checkDistances() {
+        if (question.limit() > 0 && read.hits().size() > question.limit()) {
+            throw new Violation("nothing outside", "more than the limit: " + read);
+        }
+        Hit previous = null;
+        for (Hit hit : read.hits()) {
+            if (question.area() instanceof Circle circle) {
+                double meters = circle.centre()
+                        .metersTo(new Point(hit.item().lat(), hit.item().lon()));
+                if (!(Math.abs(meters - hit.distanceMeters()) <= Area.SLACK_METERS)) {
+                    throw new Violation("wrong distance", hit + " is at " + meters + " m: " + read);
+                }
+            }
+            if (previous != null && (question.sorted() || question.limit() > 0) && !inOrder(previous, hit)) {
+                throw new Violation("wrong order", previous + " came before " + hit + ": " + read);
+            }
+            previous = hit;
+        }
+    }
+
+    private static boolean inOrder(Hit first, Hit second) {
+        return first.distanceMeters() == second.distanceMeters()
+                ? Name.ORDER.compare(Name.of(first.item()), Name.of(second.item())) < 0
+                : first.distanceMeters() < second.distanceMeters();
+    }
+}

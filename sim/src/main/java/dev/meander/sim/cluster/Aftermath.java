@@ -1,0 +1,88 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.Town;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Once faults have stopped: everything must finish, every client must be served, and the history must be right. */
+public final class Aftermath {
+    private static final long PATIENCE_SECONDS = 180;
+
+    private final SimCluster cluster;
+    private final World world;
+    private final RoutingCheck routing;
+
+    public Aftermath(SimCluster cluster, RoutingCheck routing) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.routing = routing;
+    }
+
+    public void check(List<Town> towns) {
+        try {
+            recover(towns);
+        } finally {
+            // A wrong answer is the better clue, so it takes the place of any failure that may have followed from it.
+            world.count("check.items-owed", cluster.history.check());
+        }
+        cluster.running().forEach(machine -> machine.stop(false));
+    }
+
+    private void recover(List<Town> towns) {
+        cluster.await(
+                "every call to end",
+                PATIENCE_SECONDS,
+                () -> cluster.clients.stream().allMatch(client -> client.running() == 0));
+        RestCheck rest = new RestCheck(cluster);
+        rest.awaitRest(PATIENCE_SECONDS);
+        routing.start();
+        world.runFor(RoutingCheck.STALE_NANOS + SECONDS);
+        for (SimClient client : cluster.clients) {
+            Town town = world.pick(towns);
+            Edit edit = Edit.put(new Name("probes", client.computer.name()), town.place());
+            served(client, client.writeNow(edit).error());
+            served(client, client.readNow(Question.search(town.circle())).error());
+        }
+        DiskCheck disks = new DiskCheck(cluster);
+        cluster.await(
+                "every change to reach all disks",
+                PATIENCE_SECONDS,
+                () -> disks.ready() && rest.unrest().isEmpty());
+        disks.check();
+
+        SimClient client = cluster.addClient(options -> options);
+        Set<Item> found = items(client, Question.search(new Area.Circle(new Point(0, 0), 21_000_000)));
+        Set<Item> exported = items(client, Question.export(List.of()));
+        if (!found.equals(exported)) {
+            throw new Violation("homes agree with the ground", "a search gave " + found + ", an export " + exported);
+        }
+    }
+
+    private Set<Item> items(SimClient client, Question question) {
+        SimClient.Result result = client.readNow(question);
+        served(client, result.error());
+        return result.hits().stream().map(Hit::item).collect(Collectors.toSet());
+    }
+
+    private void served(SimClient client, @Nullable MeanderException error) {
+        if (error != null) {
+            throw new Violation(
+                    "liveness", client.computer + " is still not served: " + error.getMessage() + cluster.describe());
+        }
+    }
+}

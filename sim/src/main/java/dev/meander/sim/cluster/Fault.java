@@ -1,0 +1,42 @@
+package dev.meander.sim.cluster;
+
+import java.util.Locale;
+
+/** Everything that can be done to a cluster. */
+public enum Fault {
+    KILL,
+    POWER_LOSS,
+    /** Every server loses power at once. */
+    BLACKOUT,
+    PAUSE,
+    /** A pause in the middle of a task. */
+    STUMBLE,
+    /** One server is cut off from the others, and perhaps from the clients. */
+    ISOLATION,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    LAG,
+    RESETS,
+    /** Links stall, and messages between servers are lost, repeated and late. */
+    BAD_WEATHER,
+    CLOCK_JUMP,
+    SLOW_DISK,
+    FULL_DISK,
+    FAILED_SYNC,
+    WIPED_DISK,
+    /** A server comes back from a copy of its disk that is moments old, while nothing else is wrong. */
+    RECENT_DISK,
+    /** A server comes back from an old copy of its disk, while the only other holder of its last writes is away. */
+    OLD_DISK,
+    /** A server never comes back. */
+    DEATH,
+    NEW_SERVER,
+    DRAIN,
+    /** Two replicas of a range are lost while nothing else is wrong, and the refusals are checked. */
+    LOST_MAJORITY;
+
+    /** Its name among a run's counts. */
+    public String label() {
+        return "fault." + name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

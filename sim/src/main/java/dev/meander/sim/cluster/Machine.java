@@ -1,0 +1,154 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.server.Node;
+import dev.meander.server.cluster.Host;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.SimDisk;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A computer with a disk, and the server that runs on it from time to time. */
+public final class Machine {
+    private record Running(SimLoop loop, SimDisk disk, Node node) {}
+
+    public final Computer computer;
+    public final SimDisk.Drive drive = new SimDisk.Drive();
+    private final World world;
+    private final SimNetwork network;
+    private NodeConfig config;
+    private @Nullable Running running;
+    private int outages = 1;
+    /** Whether its disk has gone back in time, which alone entitles the server to give it up. */
+    private boolean rolledBack;
+
+    /** Starts out stopped. */
+    Machine(World world, SimNetwork network, Computer computer, NodeConfig config) {
+        this.world = world;
+        this.network = network;
+        this.computer = computer;
+        this.config = config;
+    }
+
+    public boolean up() {
+        return running != null;
+    }
+
+    public String zone() {
+        return config.zone();
+    }
+
+    public SimLoop loop() {
+        return requireNonNull(running).loop;
+    }
+
+    public Node node() {
+        return requireNonNull(running).node;
+    }
+
+    public Host host() {
+        return node().host();
+    }
+
+    /** None while it is down. */
+    public List<Host.LocalRange> ranges() {
+        return up() ? host().ranges() : List.of();
+    }
+
+    /** Stops nest: the server runs again once each has had its {@link #start}. */
+    public void stop(boolean powerLoss) {
+        outages++;
+        if (running != null) {
+            world.trace(() -> computer + (powerLoss ? " loses power" : " is killed"));
+            running.node.counters().forEach(world::count);
+            running.disk.fail();
+            network.kill(running.loop, powerLoss);
+            running = null;
+        }
+    }
+
+    public void start() {
+        if (--outages > 0) {
+            return;
+        }
+        SimLoop loop = new SimLoop(computer);
+        SimDisk disk = new SimDisk(loop, drive);
+        Node node = new Node(config, loop, network.attach(loop), disk, new Owner(loop));
+        running = new Running(loop, disk, node);
+        node.start();
+        world.trace(() -> computer + " starts as node " + node.host().self().getId());
+        config = new NodeConfig(
+                config.name(),
+                config.zone(),
+                config.listen(),
+                config.advertise(),
+                config.join(),
+                false,
+                config.settings());
+    }
+
+    /** Pauses the running process until the result is run. */
+    public Runnable pause() {
+        SimLoop paused = loop();
+        paused.pause();
+        return paused::resume;
+    }
+
+    /** The process lives on, but its disk finishes nothing more. */
+    public void failSync() {
+        requireNonNull(running).disk.fail();
+    }
+
+    /** Only while it is stopped. */
+    public void wipe() {
+        drive.image = new DiskImage();
+        rolledBack = false;
+    }
+
+    /** Only while it is stopped. */
+    public void restore(DiskImage copy) {
+        drive.image = copy;
+        rolledBack = true;
+    }
+
+    @Override
+    public String toString() {
+        return computer.name();
+    }
+
+    private final class Owner implements Node.Owner {
+        private final SimLoop loop;
+
+        Owner(SimLoop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public void rebuild(String reason) {
+            if (!loop.alive()) {
+                return;
+            }
+            if (!rolledBack) {
+                throw new Violation("sound disk given up", computer + ": " + reason);
+            }
+            world.count("old-disk-rebuilt");
+            stop(false);
+            wipe();
+            world.after(world.between(10 * MILLIS, 2 * SECONDS), Machine.this::start);
+        }
+
+        @Override
+        public void refuse(String reason) {
+            throw new Violation("server refuses to run", computer + ": " + reason);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.Town;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes two replicas from the range of one place. From 5 s later, writes there must be refused outright and queries
+ * must fail, while ground that still has its majority answers. With one of the two back, the range serves again.
+ */
+public final class MajorityCheck {
+    private final SimCluster cluster;
+    private final World world;
+    private final Point place;
+    private final Name name;
+
+    public MajorityCheck(SimCluster cluster, Point place) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.place = place;
+        this.name = new Name("probes", "at" + world.now());
+    }
+
+    public void run() {
+        SimClient client = cluster.addClient(options -> options);
+        cluster.await(
+                "ranges to come to rest",
+                120,
+                () -> new RestCheck(cluster).unrest().isEmpty());
+        client.writeNow(Edit.put(new Name("probes", "first"), place));
+        cluster.await(
+                "ranges to come to rest",
+                120,
+                () -> new RestCheck(cluster).unrest().isEmpty());
+        Key key = name.stored().groundKey(place.cell());
+        List<RangeDescriptor> before = cluster.ranges(Span.GROUND);
+        List<Machine> victims = new ArrayList<>(cluster.holders(cluster.rangeOf(key)));
+        Collections.shuffle(victims, world.random());
+        Machine survivor = victims.removeLast();
+        List<RangeDescriptor> spared = before.stream()
+                .filter(range -> !cluster.holders(range).containsAll(victims))
+                .toList();
+        List<Runnable> repairs = victims.stream().map(this::takeAway).toList();
+        world.trace(() -> "majority lost: " + victims + ", leaving " + survivor);
+        world.runFor(5 * SECONDS);
+
+        expectUnavailable("a write", client.writeNow(Edit.put(name, place)).error());
+        Question question = Question.search(new Area.Circle(place, 0));
+        MeanderException failure = client.readNow(question).error();
+        expectUnavailable("a query", failure);
+        if (!String.valueOf(failure).matches("(?s).*range \\d+.*")) {
+            throw new Violation("lost majority", "the error names no range: " + failure);
+        }
+        checkOtherGround(client, spared);
+
+        repairs.getFirst().run();
+        cluster.await("the range to serve with two replicas", 30, () -> {
+            // The place may be on a border, with a neighbour that needs the other victim.
+            MeanderException error = client.readNow(question).error();
+            return error == null
+                    || !error.toString()
+                            .contains("range " + cluster.rangeOf(key).getId());
+        });
+        repairs.getLast().run();
+    }
+
+    private void checkOtherGround(SimClient client, List<RangeDescriptor> spared) {
+        Point far = Town.onEarth(world);
+        Span cell = new Span(new Key(far.cell(), 0), new Key(far.cell() + 1, 0));
+        if (spared.stream().anyMatch(range -> Wire.span(range).intersect(cell).equals(cell))) {
+            world.count("check.other-ground-serves");
+            MeanderException error =
+                    client.readNow(Question.search(new Area.Circle(far, 0))).error();
+            if (error != null) {
+                throw new Violation("lost majority", "other ground failed too: " + error + cluster.describe());
+            }
+        }
+    }
+
+    private Runnable takeAway(Machine machine) {
+        return switch (world.random().nextInt(3)) {
+            case 0 -> machine.pause();
+            case 1 -> cluster.network.separate(List.of(machine.computer), cluster.computers());
+            default -> {
+                machine.stop(world.chance(0.5));
+                yield machine::start;
+            }
+        };
+    }
+
+    private void expectUnavailable(String call, @Nullable MeanderException error) {
+        if (error == null || error.code() != ErrorCode.UNAVAILABLE) {
+            String got = error == null ? "succeeded" : "got " + error.code() + ": " + error.getMessage();
+            throw new Violation("lost majority", call + " " + got + cluster.describe());
+        }
+    }
+}

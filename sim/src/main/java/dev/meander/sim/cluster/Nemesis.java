@@ -1,0 +1,265 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.geo.Span;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.Town;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.SimNetwork.Weather;
+import dev.meander.sim.world.World;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Injects faults, which overlap freely but for one rule: a disk is lost only while every range has three sound
+ * replicas. Two lost disks in one group of three are more than any such system can survive.
+ */
+public final class Nemesis {
+    private static final long HOUR = 3600 * SECONDS;
+    private static final int MAX_SERVERS = 9;
+    /** Long enough for every server's peers to have recorded, on their own disks, how far it has got. */
+    private static final long WITNESS_NANOS = 5 * SECONDS;
+
+    private final SimCluster cluster;
+    private final World world;
+    private final SimNetwork network;
+    private final Meddler meddler;
+    private final List<Town> towns;
+    private final long longestNanos;
+    private final List<Runnable> repairs = new ArrayList<>();
+    private boolean storm;
+    private boolean failedSync;
+    /** A second loss for good could leave a zone, or the whole cluster, without a server to rebuild on. */
+    private boolean shrunk;
+
+    public Nemesis(SimCluster cluster, Meddler meddler, List<Town> towns, long longestNanos) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.network = cluster.network;
+        this.meddler = meddler;
+        this.towns = towns;
+        this.longestNanos = longestNanos;
+    }
+
+    /** Does nothing if the fault is not allowed now. Some faults run the world for a while. */
+    public void inject(Fault fault) {
+        if (cluster.running().isEmpty() || !allowed(fault)) {
+            return;
+        }
+        Machine victim = world.pick(cluster.running());
+        world.count(fault.label());
+        world.trace(() -> "FAULT " + fault + " " + victim);
+        switch (fault) {
+            case KILL -> stop(victim, false);
+            case POWER_LOSS -> stop(victim, true);
+            case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
+            case PAUSE -> pause(anyProcess(victim));
+            case STUMBLE -> anyProcess(victim).stumble(world.between(MILLIS, longestNanos));
+            case ISOLATION -> later(isolate(victim, world.chance(0.3)));
+            case PARTITION, ONE_WAY_PARTITION -> partition(fault == Fault.PARTITION, victim);
+            case LAG -> lag(world.pick(cluster.computers()), world.between(2 * MILLIS, 500 * MILLIS));
+            case RESETS -> network.resetLinks(world.random().nextDouble());
+            case BAD_WEATHER -> storm();
+            case CLOCK_JUMP ->
+                world.pick(cluster.computers())
+                        .jumpWallClock(world.between(SECONDS, 100 * HOUR) * (world.chance(0.5) ? 1 : -1));
+            case SLOW_DISK -> (world.chance(0.3) ? cluster.running() : List.of(victim)).forEach(this::slowDisk);
+            case FULL_DISK -> fillDisk(victim, world.chance(0.5) ? 1 : 0);
+            case FAILED_SYNC -> failSync(victim);
+            case WIPED_DISK -> {
+                stop(victim, world.chance(0.5));
+                victim.wipe();
+            }
+            case RECENT_DISK -> recentDisk(victim);
+            case OLD_DISK -> oldDisk();
+            case DEATH -> {
+                shrunk = true;
+                victim.stop(world.chance(0.5));
+            }
+            case NEW_SERVER -> cluster.startServers(1);
+            case DRAIN -> drain(victim);
+            case LOST_MAJORITY -> lostMajority();
+        }
+    }
+
+    /** Ends every fault that can be ended. */
+    public void repairAll() {
+        List.copyOf(repairs).forEach(this::repair);
+    }
+
+    private boolean allowed(Fault fault) {
+        return switch (fault) {
+            case FAILED_SYNC, WIPED_DISK, RECENT_DISK, OLD_DISK, LOST_MAJORITY -> sound();
+            case DEATH, DRAIN -> !shrunk && cluster.machines.size() >= 2 * SimCluster.REPLICAS && sound();
+            case NEW_SERVER -> cluster.machines.size() < MAX_SERVERS;
+            case BAD_WEATHER -> !storm;
+            default -> true;
+        };
+    }
+
+    private boolean sound() {
+        return !failedSync && cluster.fullyReplicated();
+    }
+
+    private void later(Runnable repair) {
+        repairs.add(repair);
+        world.after(world.between(10 * MILLIS, longestNanos), () -> repair(repair));
+    }
+
+    private void repair(Runnable repair) {
+        if (repairs.remove(repair)) {
+            repair.run();
+        }
+    }
+
+    private void stop(Machine machine, boolean powerLoss) {
+        machine.stop(powerLoss);
+        later(machine::start);
+    }
+
+    private SimLoop anyProcess(Machine victim) {
+        return world.chance(0.25) ? world.pick(cluster.clients).loop : victim.loop();
+    }
+
+    private void pause(SimLoop loop) {
+        loop.pause();
+        later(loop::resume);
+    }
+
+    private Runnable isolate(Machine victim, boolean fromClients) {
+        List<Computer> others = fromClients
+                ? cluster.computers()
+                : cluster.machines.stream().map(machine -> machine.computer).toList();
+        return network.separate(List.of(victim.computer), others);
+    }
+
+    /** The two sides need not be everyone, so a third party may still reach both. */
+    private void partition(boolean bothWays, Machine victim) {
+        List<Computer> some = new ArrayList<>(List.of(victim.computer));
+        List<Computer> others = new ArrayList<>();
+        double share = world.random().nextDouble(0.5);
+        for (Computer computer : cluster.computers()) {
+            if (world.chance(0.8)) {
+                (world.chance(share) ? some : others).add(computer);
+            }
+        }
+        world.trace(() -> "between " + some + " and " + others);
+        if (bothWays) {
+            later(network.separate(some, others));
+        } else {
+            later(world.chance(0.5) ? network.cut(some, others) : network.cut(others, some));
+        }
+    }
+
+    private void lag(Computer computer, long nanos) {
+        network.lag(computer, nanos);
+        later(() -> network.lag(computer, -nanos));
+    }
+
+    private void storm() {
+        Weather usual = network.weather();
+        storm = true;
+        network.setWeather(new Weather(
+                usual.latency(), world.random().nextDouble(0.05), world.random().nextDouble(0.3)));
+        later(() -> {
+            storm = false;
+            network.setWeather(usual);
+        });
+    }
+
+    private void slowDisk(Machine machine) {
+        long extra = world.between(5 * MILLIS, 800 * MILLIS);
+        machine.drive.syncNanos += extra;
+        later(() -> machine.drive.syncNanos -= extra);
+    }
+
+    private void fillDisk(Machine machine, int completely) {
+        machine.drive.nearlyFull++;
+        machine.drive.full += completely;
+        later(() -> {
+            machine.drive.nearlyFull--;
+            machine.drive.full -= completely;
+        });
+    }
+
+    /** The server runs on for a while, and must acknowledge nothing; then its disk is set aside. */
+    private void failSync(Machine victim) {
+        failedSync = true;
+        victim.failSync();
+        later(() -> {
+            failedSync = false;
+            victim.stop(false);
+            victim.wipe();
+            victim.start();
+        });
+    }
+
+    private void recentDisk(Machine victim) {
+        calm();
+        DiskImage copy = victim.drive.image.copy();
+        world.runFor(world.between(MILLIS, 3 * SECONDS));
+        victim.stop(true);
+        victim.restore(copy);
+        world.runFor(world.between(MILLIS, 3 * SECONDS));
+        victim.start();
+        calm();
+    }
+
+    /** Two replicas take writes alone; then one forgets them, and could elect the third while the other is cut off. */
+    private void oldDisk() {
+        calm();
+        meddler.stop();
+        List<Machine> group = cluster.holders(world.pick(cluster.ranges(Span.ALL)));
+        Machine forgetful = world.pick(group);
+        List<Machine> others =
+                group.stream().filter(machine -> machine != forgetful).toList();
+        Machine behind = world.pick(others);
+        Machine ahead =
+                world.pick(others.stream().filter(machine -> machine != behind).toList());
+        DiskImage copy = forgetful.drive.image.copy();
+        world.runFor(WITNESS_NANOS);
+        Runnable reconnect = isolate(behind, true);
+        world.runFor(world.between(SECONDS, 5 * SECONDS));
+        forgetful.stop(true);
+        forgetful.restore(copy);
+        Runnable last = isolate(ahead, true);
+        network.resetLinks(1);
+        reconnect.run();
+        forgetful.start();
+        world.runFor(world.between(SECONDS, 8 * SECONDS));
+        last.run();
+        meddler.start();
+    }
+
+    private void drain(Machine victim) {
+        shrunk = true;
+        SimClient client = world.pick(cluster.clients);
+        ControlRequest request = ControlRequest.newBuilder()
+                .setDrain(DrainRequest.newBuilder().setName(victim.toString()))
+                .build();
+        client.loop.execute(() -> {
+            var unused = client.client.control(request);
+        });
+    }
+
+    private void lostMajority() {
+        meddler.stop();
+        calm();
+        new MajorityCheck(cluster, world.pick(towns).place()).run();
+        meddler.start();
+    }
+
+    private void calm() {
+        repairAll();
+        // A pause inside a task, or a slow sync, may have only just begun.
+        world.runFor(3 * SECONDS);
+        cluster.await("full replication", 120, cluster::fullyReplicated);
+    }
+}

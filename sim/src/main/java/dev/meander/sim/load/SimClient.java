@@ -1,0 +1,269 @@
+package dev.meander.sim.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.client.Answer;
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Pages;
+import dev.meander.client.Search;
+import dev.meander.client.Write;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change;
+import dev.meander.sim.check.History;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The shipped client in a process of its own, with every call written into the history. */
+public final class SimClient {
+    /** A write to be made; without a place, a delete. */
+    public record Edit(Name name, @Nullable Point place, int padding, Change.Condition condition) {
+        public static Edit put(Name name, Point place) {
+            return new Edit(name, place, 0, Change.Condition.NONE);
+        }
+    }
+
+    /** How a read ended. */
+    public record Result(List<Hit> hits, @Nullable MeanderException error) {}
+
+    /** How a stream is consumed: the wait after each page, and the chance of stopping there. */
+    public record Pace(long waitNanos, double quitting) {
+        public static final Pace EAGER = new Pace(0, 0);
+    }
+
+    public final Computer computer;
+    public final SimLoop loop;
+    public final AsyncClient client;
+    private final World world;
+    private final History history;
+    private int running;
+    private Consumer<MeanderException> onFailure = error -> {};
+
+    public SimClient(World world, SimNetwork network, Computer computer, ClientOptions options, History history) {
+        this.world = world;
+        this.history = history;
+        this.computer = computer;
+        this.loop = new SimLoop(computer);
+        this.client = AsyncClient.on(loop, network.attach(loop), options);
+    }
+
+    /** Calls that have not ended. */
+    public int running() {
+        return running;
+    }
+
+    /** Is told of every failed call, but for conflicts. */
+    public void onFailure(Consumer<MeanderException> onFailure) {
+        this.onFailure = onFailure;
+    }
+
+    public void write(List<Edit> edits, Consumer<List<Outcome>> done) {
+        begin(() -> {
+            List<Change> changes = edits.stream()
+                    .map(edit -> history.begin(edit.name, edit.place, edit.padding, edit.condition, world.now()))
+                    .toList();
+            changes.forEach(change -> world.trace(() -> computer + " begins " + change.name + " " + change));
+            List<Write> writes = changes.stream().map(SimClient::toWrite).toList();
+            CompletableFuture<List<Outcome>> call =
+                    writes.size() == 1 ? client.write(writes.getFirst()).thenApply(List::of) : client.batch(writes);
+            await(call, (results, error) -> {
+                List<Outcome> outcomes = results != null
+                        ? results
+                        : writes.stream()
+                                .map(write -> new Outcome(0, false, error))
+                                .toList();
+                for (int i = 0; i < changes.size(); i++) {
+                    record(changes.get(i), outcomes.get(i));
+                }
+                running--;
+                done.accept(outcomes);
+            });
+        });
+    }
+
+    public void read(Question question, Pace pace, Consumer<Result> done) {
+        begin(() -> {
+            Reading reading = new Reading(question, pace, done);
+            world.trace(() -> computer + " begins " + question);
+            switch (question.kind()) {
+                case SEARCH -> reading.once(client.search(toSearch(question)), Answer::hits);
+                case STREAM -> reading.pages(client.stream(toSearch(question)), Answer::hits);
+                case EXPORT -> reading.pages(client.export(question.layers()), SimClient::withoutDistance);
+                case COUNT -> await(client.count(toSearch(question)), reading::counted);
+                case GET -> {
+                    Name name = requireNonNull(question.only());
+                    reading.once(
+                            client.get(name.layer(), name.id()),
+                            item -> withoutDistance(item.stream().toList()));
+                }
+            }
+        });
+    }
+
+    /** Runs the world until the write has ended. Not for use inside an event. */
+    public Outcome writeNow(Edit edit) {
+        return this.<List<Outcome>>now(done -> write(List.of(edit), done)).getFirst();
+    }
+
+    /** Runs the world until the read has ended. Not for use inside an event. */
+    public Result readNow(Question question) {
+        return now(done -> read(question, Pace.EAGER, done));
+    }
+
+    private <T> T now(Consumer<Consumer<T>> call) {
+        List<T> result = new ArrayList<>();
+        call.accept(result::add);
+        if (!world.runUntil(() -> !result.isEmpty(), 120 * World.SECONDS)) {
+            throw new Violation("liveness", "a call of " + computer + " never ended");
+        }
+        return result.getFirst();
+    }
+
+    private void begin(Runnable call) {
+        running++;
+        loop.at(world.now(), call);
+    }
+
+    private void record(Change change, Outcome outcome) {
+        MeanderException error = outcome.error();
+        Change.Outcome kind = error == null
+                ? Change.Outcome.SAVED
+                : switch (error.code()) {
+                    case CONFLICT -> Change.Outcome.CONFLICT;
+                    case OUTCOME_UNKNOWN -> Change.Outcome.UNKNOWN;
+                    default -> Change.Outcome.REFUSED;
+                };
+        history.end(change, kind, error == null ? outcome.version() : 0, outcome.existed(), world.now());
+        world.count("write." + kind.name().toLowerCase(Locale.ROOT));
+        world.trace(() -> computer + " ends " + change.name + " " + change + " " + error);
+        if (error != null && kind != Change.Outcome.CONFLICT) {
+            failed(error);
+        }
+    }
+
+    private void failed(MeanderException error) {
+        if (!List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN)
+                .contains(error.code())) {
+            throw new Violation("wrong error", error.code() + " for a valid call: " + error.getMessage());
+        }
+        onFailure.accept(error);
+    }
+
+    /** Goes on in a task of its own, since a future would swallow a failed check. */
+    private <T> void await(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable MeanderException> then) {
+        var unused = future.whenComplete((value, thrown) -> loop.at(world.now(), () -> {
+            Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+            if (cause != null && !(cause instanceof MeanderException)) {
+                throw new AssertionError("crash: a call of " + computer + " failed with " + cause, cause);
+            }
+            then.accept(value, (MeanderException) cause);
+        }));
+    }
+
+    private final class Reading {
+        final Question question;
+        final Pace pace;
+        final Consumer<Result> done;
+        final long begin = world.now();
+        final List<Hit> hits = new ArrayList<>();
+
+        Reading(Question question, Pace pace, Consumer<Result> done) {
+            this.question = question;
+            this.pace = pace;
+            this.done = done;
+        }
+
+        <T> void once(CompletableFuture<T> call, Function<T, List<Hit>> decode) {
+            await(call, (answer, error) -> {
+                if (answer != null) {
+                    hits.addAll(decode.apply(answer));
+                }
+                end(hits.size(), error == null, error);
+            });
+        }
+
+        <T> void pages(Pages<T> pages, Function<T, List<Hit>> decode) {
+            await(pages.next(), (page, error) -> {
+                if (page == null || page.isEmpty()) {
+                    end(hits.size(), error == null, error);
+                    return;
+                }
+                hits.addAll(decode.apply(page.get()));
+                if (world.chance(pace.quitting)) {
+                    pages.close();
+                    end(hits.size(), false, null);
+                } else {
+                    loop.at(world.now() + pace.waitNanos, () -> pages(pages, decode));
+                }
+            });
+        }
+
+        void counted(@Nullable Long count, @Nullable MeanderException error) {
+            end(count == null ? 0 : count, error == null, error);
+        }
+
+        void end(long count, boolean whole, @Nullable MeanderException error) {
+            Read read = new Read(question, computer.name(), begin, world.now(), hits, count, whole);
+            history.add(read);
+            world.count(
+                    error != null
+                            ? "read.failed"
+                            : "read." + question.kind().name().toLowerCase(Locale.ROOT));
+            world.trace(() -> "ends " + read + " " + error);
+            running--;
+            if (error != null && pace.waitNanos == 0) {
+                failed(error);
+            }
+            done.accept(new Result(hits, error));
+        }
+    }
+
+    private static List<Hit> withoutDistance(List<Item> items) {
+        return items.stream().map(item -> new Hit(item, Double.NaN)).toList();
+    }
+
+    private static Write toWrite(Change change) {
+        Name name = change.name;
+        Write write = change.place == null
+                ? Write.delete(name.layer(), name.id())
+                : Write.put(name.layer(), name.id(), change.place.lat(), change.place.lon(), change.value());
+        return switch (change.condition.kind()) {
+            case NONE -> write;
+            case ABSENT -> write.ifAbsent();
+            case PRESENT -> write.ifPresent();
+            case VERSION -> write.ifVersion(change.condition.version());
+        };
+    }
+
+    private static Search toSearch(Question question) {
+        Search search = switch (question.area()) {
+            case Area.Circle(Point centre, double meters) -> Search.circle(centre.lat(), centre.lon(), meters);
+            case Area.Box box -> Search.box(box.south(), box.west(), box.north(), box.east());
+        };
+        search = search.layers(question.layers());
+        search = question.limit() > 0 ? search.nearest(question.limit()) : search;
+        search = question.sorted() ? search.sorted() : search;
+        return question.values() ? search : search.withoutValues();
+    }
+}

@@ -1,0 +1,165 @@
+package dev.meander.sim.load;
+
+import static dev.meander.sim.world.World.MILLIS;
+
+import com.google.common.collect.Lists;
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Kind;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Random traffic in a few towns. Settlers are written once. Bouncers move about one town and are never deleted, so
+ * every search of the whole town must find them, whatever is in flight. Drifters get every kind of write.
+ */
+public final class Workload {
+    private static final List<String> LAYERS = List.of("bikes", "shops", "é");
+
+    private record Resident(Name name, Town town) {}
+
+    private final World world;
+    private final List<SimClient> clients;
+    private final List<Town> towns;
+    private final List<Resident> residents = new ArrayList<>();
+    private final List<Resident> bouncers = new ArrayList<>();
+    private final List<Resident> drifters = new ArrayList<>();
+    private final Map<Name, Long> versions = new HashMap<>();
+    private final long maxPadding;
+    private final long restNanos;
+    private boolean stopped;
+
+    public Workload(World world, List<SimClient> clients) {
+        this.world = world;
+        this.clients = clients;
+        this.towns = Stream.generate(() -> Town.random(world))
+                .limit(world.between(1, 3))
+                .toList();
+        this.maxPadding = world.chance(0.1) ? 40_000 : 100;
+        this.restNanos = world.between(60 * MILLIS, 500 * MILLIS);
+        populate(new ArrayList<>(), "s", world.between(5, 120));
+        populate(bouncers, "b", world.between(1, 16));
+        populate(drifters, "d", world.between(1, 16));
+    }
+
+    public List<Town> towns() {
+        return towns;
+    }
+
+    /** A key near the items, often inside a pile. */
+    public Key groundKey() {
+        long cell = world.pick(towns).place().cell();
+        return world.chance(0.5)
+                ? new Key(cell, 0)
+                : world.pick(residents).name.stored().groundKey(cell);
+    }
+
+    public void start() {
+        List<Edit> all = residents.stream().map(this::move).toList();
+        for (List<Edit> batch : Lists.partition(all, (int) world.between(1, 50))) {
+            world.pick(clients).write(batch, outcomes -> {});
+        }
+        for (SimClient client : clients) {
+            for (long i = world.between(1, 3); i > 0; i--) {
+                rest(() -> write(client));
+                rest(() -> read(client));
+            }
+        }
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    private void populate(List<Resident> kind, String prefix, long count) {
+        for (int i = 0; i < count; i++) {
+            // One id in several layers makes different items.
+            kind.add(new Resident(new Name(LAYERS.get(i % LAYERS.size()), prefix + i / 2), world.pick(towns)));
+        }
+        residents.addAll(kind);
+    }
+
+    /** Calls come in bursts, with rests between them. */
+    private void rest(Runnable next) {
+        world.after(world.chance(0.5) ? 1 : world.random().nextLong(4 * restNanos), () -> {
+            if (!stopped) {
+                next.run();
+            }
+        });
+    }
+
+    private void write(SimClient client) {
+        List<Edit> edits = Stream.generate(() -> world.chance(0.6) ? move(world.pick(bouncers)) : drift())
+                .limit(world.chance(0.1) ? world.between(2, 8) : 1)
+                .toList();
+        client.write(edits, outcomes -> {
+            for (int i = 0; i < edits.size(); i++) {
+                if (outcomes.get(i).saved() && outcomes.get(i).version() > 0) {
+                    versions.put(edits.get(i).name(), outcomes.get(i).version());
+                }
+            }
+            Point place = edits.getLast().place();
+            if (place != null && world.chance(0.3)) {
+                // The instant after an acknowledgement is when a replica is most likely to be behind.
+                world.pick(clients).read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, result -> {});
+            }
+            rest(() -> write(client));
+        });
+    }
+
+    private Edit move(Resident resident) {
+        return new Edit(resident.name, resident.town.place(), padding(), Condition.NONE);
+    }
+
+    private Edit drift() {
+        Name name = world.pick(drifters).name;
+        Condition condition = switch (world.random().nextInt(8)) {
+            case 0 -> Condition.ABSENT;
+            case 1 -> Condition.PRESENT;
+            case 2, 3 -> new Condition(Condition.Kind.VERSION, versions.getOrDefault(name, 1L));
+            default -> Condition.NONE;
+        };
+        return new Edit(name, world.chance(0.25) ? null : world.pick(towns).place(), padding(), condition);
+    }
+
+    private int padding() {
+        return (int) world.between(1, maxPadding);
+    }
+
+    private void read(SimClient client) {
+        Pace pace = world.chance(0.5) ? Pace.EAGER : new Pace(world.between(MILLIS, 400 * MILLIS), 0.01);
+        Question question = question();
+        boolean paged = question.kind() == Kind.STREAM || question.kind() == Kind.EXPORT;
+        client.read(question, paged ? pace : Pace.EAGER, result -> rest(() -> read(client)));
+    }
+
+    private Question question() {
+        Town town = world.pick(towns);
+        List<String> layers = world.chance(0.6)
+                ? List.of()
+                : LAYERS.stream().filter(layer -> world.chance(0.5)).toList();
+        boolean values = world.chance(0.85);
+        Area area = world.chance(0.15) ? town.box() : town.circle();
+        int roll = world.random().nextInt(100);
+        if (roll < 10) {
+            return Question.get(world.pick(world.chance(0.5) ? bouncers : drifters).name);
+        } else if (roll < 13) {
+            return Question.export(layers);
+        } else if (roll < 18) {
+            return new Question(Kind.COUNT, area, layers, null, 0, false, values);
+        } else if (roll < 45) {
+            return new Question(Kind.SEARCH, town.circle(), layers, null, (int) world.between(1, 60), true, values);
+        }
+        return new Question(roll < 65 ? Kind.STREAM : Kind.SEARCH, area, layers, null, 0, world.chance(0.15), values);
+    }
+}

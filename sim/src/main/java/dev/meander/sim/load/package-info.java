@@ -1,0 +1,2 @@
+/** The clients, and what they ask for. */
+package dev.meander.sim.load;

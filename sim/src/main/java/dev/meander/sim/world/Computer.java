@@ -1,0 +1,73 @@
+package dev.meander.sim.world;
+
+import static dev.meander.sim.world.World.MICROS;
+import static dev.meander.sim.world.World.SECONDS;
+
+/** What outlives a process: a name on the network, the clocks, and the power supply. */
+public final class Computer {
+    private static final long EPOCH_MICROS = 1_800_000_000L * SECONDS / MICROS;
+
+    final World world;
+    private final String name;
+    private final double clockRate;
+    private long wallOffsetMicros = EPOCH_MICROS;
+    boolean powered = true;
+    long sentMessages;
+    boolean metered;
+    long cpuNanos;
+    int openLinks;
+
+    /** Its clocks run fast or slow by up to {@code drift}, and in half of all computers by exactly that. */
+    public Computer(World world, String name, double drift) {
+        this.world = world;
+        this.name = name;
+        this.clockRate = 1 + drift * Math.clamp(world.random().nextDouble(-2, 2), -1, 1);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String address() {
+        return name + ":7000";
+    }
+
+    public void jumpWallClock(long nanos) {
+        wallOffsetMicros += nanos / MICROS;
+    }
+
+    public long sentMessages() {
+        return sentMessages;
+    }
+
+    /** Whether to add up the real processor time of its tasks. */
+    public void meter(boolean on) {
+        metered = on;
+    }
+
+    public long cpuNanos() {
+        return cpuNanos;
+    }
+
+    public int openLinks() {
+        return openLinks;
+    }
+
+    long elapsedNanos() {
+        return (long) (world.now() * clockRate);
+    }
+
+    long wallMicros() {
+        return wallOffsetMicros + elapsedNanos() / MICROS;
+    }
+
+    /** The true time after which this computer's clock has advanced by at least so much. */
+    long trueDuration(long nanos) {
+        return (long) (nanos / clockRate) + 3;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

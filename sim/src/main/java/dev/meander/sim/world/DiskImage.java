@@ -1,0 +1,99 @@
+package dev.meander.sim.world;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.storage.Changes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What a disk would hold after a loss of power. */
+public final class DiskImage implements Changes.Target {
+    /** Identifies a row, and sorts as rows are read. */
+    public static final class RowId implements Comparable<RowId> {
+        public final Key key;
+        public final byte[] name;
+
+        RowId(Key key, byte[] name) {
+            this.key = key;
+            this.name = name;
+        }
+
+        @Override
+        public int compareTo(RowId other) {
+            int byKey = key.compareTo(other.key);
+            return byKey != 0 ? byKey : Arrays.compareUnsigned(name, other.name);
+        }
+    }
+
+    private static final byte[] FIRST_NAME = {};
+
+    private final TreeMap<RowId, byte[]> rows = new TreeMap<>();
+    private final TreeMap<Long, byte[]> records = new TreeMap<>();
+    /** The batches that no checkpoint has retired. The last of them has the number {@link #lastBatch}. */
+    final List<byte[]> batches = new ArrayList<>();
+
+    long lastBatch;
+
+    public DiskImage copy() {
+        DiskImage copy = copyRows(Span.ALL);
+        copy.records.putAll(records);
+        copy.batches.addAll(batches);
+        copy.lastBatch = lastBatch;
+        return copy;
+    }
+
+    public SortedMap<RowId, byte[]> rows(Span span) {
+        return rows.subMap(new RowId(span.start(), FIRST_NAME), new RowId(span.end(), FIRST_NAME));
+    }
+
+    public SortedMap<Long, byte[]> records() {
+        return records;
+    }
+
+    DiskImage copyRows(Span span) {
+        DiskImage copy = new DiskImage();
+        copy.rows.putAll(rows(span));
+        return copy;
+    }
+
+    void append(long number, byte[] batch) {
+        if (number > lastBatch) {
+            batches.add(batch);
+            lastBatch = number;
+        }
+    }
+
+    void checkpoint(Changes changes, long retiredBatch) {
+        changes.replay(this);
+        lastBatch = Math.max(lastBatch, retiredBatch);
+        batches.subList(0, batches.size() - (int) (lastBatch - retiredBatch)).clear();
+    }
+
+    @Override
+    public void putRow(Key key, byte[] name, byte[] value) {
+        rows.put(new RowId(key, name), value);
+    }
+
+    @Override
+    public void deleteRow(Key key, byte[] name) {
+        rows.remove(new RowId(key, name));
+    }
+
+    @Override
+    public void deleteRows(Span span) {
+        rows(span).clear();
+    }
+
+    @Override
+    public void putRecord(long id, byte[] value) {
+        records.put(id, value);
+    }
+
+    @Override
+    public void deleteRecord(long id) {
+        records.remove(id);
+    }
+}

@@ -1,0 +1,150 @@
+package dev.meander.sim.world;
+
+import static dev.meander.sim.world.World.MILLIS;
+
+import com.google.common.hash.Hashing;
+import dev.meander.geo.Span;
+import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One process's use of a disk. Only what has reached the {@link DiskImage} outlives it. */
+public final class SimDisk implements Disk {
+    /** The state of the hardware, which outlives the process. */
+    public static final class Drive {
+        public DiskImage image = new DiskImage();
+        public long syncNanos = MILLIS / 2;
+        /** Free space is below the reserve while this is positive, but writes still succeed. */
+        public int nearlyFull;
+        /** No write succeeds while this is positive. */
+        public int full;
+    }
+
+    /** Writes that reach the image in order, a group at a time. */
+    private final class Writer {
+        private record Write(Runnable effect, Runnable callback) {}
+
+        private final Queue<Write> waiting = new ArrayDeque<>();
+        private final int slowness;
+
+        Writer(int slowness) {
+            this.slowness = slowness;
+        }
+
+        void add(Runnable effect, Runnable callback) {
+            if (loop.alive() && !failed) {
+                waiting.add(new Write(effect, callback));
+                if (waiting.size() == 1) {
+                    sync();
+                }
+            }
+        }
+
+        private void sync() {
+            int group = waiting.size();
+            world.after(drive.full > 0 ? 100 * MILLIS : slowness * duration(), () -> {
+                if (!loop.alive() || failed) {
+                    return;
+                }
+                for (int i = 0; i < group && drive.full == 0; i++) {
+                    Write write = waiting.remove();
+                    write.effect.run();
+                    loop.at(world.now(), write.callback);
+                }
+                if (!waiting.isEmpty()) {
+                    sync();
+                }
+            });
+        }
+
+        void keepSome() {
+            int kept = drive.full > 0 || world.chance(0.5) ? 0 : world.random().nextInt(waiting.size() + 1);
+            waiting.stream().limit(kept).forEach(write -> write.effect.run());
+            world.count("disk.unsynced-write-lost", waiting.size() - kept);
+            waiting.clear();
+        }
+    }
+
+    private final SimLoop loop;
+    private final World world;
+    private final Drive drive;
+    private final DiskImage image;
+    private final Writer log = new Writer(1);
+    private final Writer checkpoints = new Writer(4);
+    private final Queue<Changes> unwritten = new ArrayDeque<>();
+    private long appended;
+    private long synced;
+    private long lastRead;
+    private boolean failed;
+
+    public SimDisk(SimLoop loop, Drive drive) {
+        this.loop = loop;
+        this.world = loop.computer.world;
+        this.drive = drive;
+        this.image = drive.image;
+        this.appended = image.lastBatch;
+        this.synced = image.lastBatch;
+    }
+
+    @Override
+    public Recovered recover() {
+        return new Recovered(new TreeMap<>(image.records()), new ArrayList<>(image.batches));
+    }
+
+    @Override
+    public long syncedBatches() {
+        return synced;
+    }
+
+    @Override
+    public void append(byte[] batch, Runnable callback) {
+        long number = ++appended;
+        world.witness(Hashing.crc32c().hashBytes(batch).asInt());
+        log.add(() -> image.append(number, batch), () -> {
+            synced = number;
+            callback.run();
+        });
+    }
+
+    @Override
+    public void checkpoint(Changes changes, Runnable durable) {
+        long retired = appended;
+        unwritten.add(changes);
+        checkpoints.add(() -> image.checkpoint(unwritten.remove(), retired), durable);
+    }
+
+    @Override
+    public <T extends RowReader> void read(Span span, T reader, Consumer<T> done) {
+        DiskImage view = image.copyRows(span);
+        List.copyOf(unwritten).forEach(changes -> changes.replay(view));
+        lastRead = Math.max(lastRead, world.now() + 2 * duration());
+        loop.at(lastRead, () -> {
+            if (!failed) {
+                view.rows(span).forEach((row, value) -> reader.row(row.key, row.name, value));
+                reader.end();
+                done.accept(reader);
+            }
+        });
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return drive.nearlyFull == 0 && drive.full == 0;
+    }
+
+    /** A crash or a failed sync: some of the oldest unsynced writes reach the disk, and nothing more ever does. */
+    public void fail() {
+        failed = true;
+        log.keepSome();
+        checkpoints.keepSome();
+    }
+
+    private long duration() {
+        return drive.syncNanos / 2 + world.random().nextLong(drive.syncNanos);
+    }
+}

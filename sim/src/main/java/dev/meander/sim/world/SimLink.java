@@ -1,0 +1,197 @@
+package dev.meander.sim.world;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.TextFormat;
+import dev.meander.protocol.Link;
+import dev.meander.wire.Message;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection, with all that is on its way to it. */
+final class SimLink implements Link {
+    /** Without a message, the end of the stream. */
+    private record Packet(long due, @Nullable Message message, int bytes) {}
+
+    final SimLoop loop;
+    final Computer remote;
+    private final SimNetwork network;
+    private final World world;
+    private final Handler handler;
+    private final boolean accepted;
+    private final Deque<Packet> incoming = new ArrayDeque<>();
+    private @Nullable SimLink peer;
+    private long incomingBytes;
+    private boolean opened;
+    private boolean closed;
+    /** Whether a pump is scheduled, or this end waits for the network to heal. */
+    private boolean pumping;
+
+    SimLink(SimNetwork network, SimLoop loop, Handler handler, Computer remote, boolean accepted) {
+        this.network = network;
+        this.world = network.world;
+        this.loop = loop;
+        this.handler = handler;
+        this.remote = remote;
+        this.accepted = accepted;
+        network.links.add(this);
+        loop.computer.openLinks++;
+    }
+
+    @Override
+    public void send(Message original) {
+        if (closed || !loop.alive()) {
+            return;
+        }
+        if (!opened) {
+            throw new Violation("network", loop.computer + " sent on a link that had not opened");
+        }
+        byte[] bytes = original.toByteArray();
+        Message message = decode(bytes);
+        world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
+        world.trace(() -> loop.computer + " > " + remote + " " + text(message));
+        loop.computer.sentMessages++;
+        network.taps.forEach(tap -> tap.sent(loop.computer, remote, message));
+        if (peer == null) {
+            return;
+        }
+        if ((message.hasPeer() || message.hasStep())
+                && world.chance(network.weather().mangling())) {
+            if (world.chance(0.6)) {
+                network.deliverLate(loop.computer, remote, message);
+            }
+            if (world.chance(0.6)) {
+                world.trace(() -> "that message is lost");
+                return;
+            }
+            peer.enqueue(message, bytes.length);
+        }
+        peer.enqueue(message, bytes.length);
+    }
+
+    @Override
+    public boolean writable() {
+        return !closed && (peer == null || peer.incomingBytes < network.bufferBytes);
+    }
+
+    @Override
+    public Access access() {
+        return Access.PEER;
+    }
+
+    @Override
+    public void close() {
+        end("closed");
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void join(SimLink other) {
+        peer = other;
+        other.peer = this;
+        other.loop.at(world.now(), other::open);
+        loop.at(world.now() + network.delay(remote, loop.computer), this::open);
+    }
+
+    void deliverAlone(Message message) {
+        loop.at(world.now(), () -> {
+            world.trace(() -> remote + " > " + loop.computer + " LATE " + text(message));
+            open();
+            if (!closed) {
+                handler.received(this, message);
+            }
+            close();
+        });
+    }
+
+    /** Closes, and loses the last of what this end has sent. */
+    void reset() {
+        while (peer != null && !peer.incoming.isEmpty() && world.chance(0.7)) {
+            peer.incomingBytes -= peer.incoming.removeLast().bytes;
+        }
+        end("connection reset");
+    }
+
+    void end(String reason) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        incoming.clear();
+        incomingBytes = 0;
+        network.links.remove(this);
+        loop.computer.openLinks--;
+        loop.execute(() -> handler.closed(this, reason));
+        if (peer != null) {
+            peer.enqueue(null, 0);
+        }
+    }
+
+    void pumpAt(long time) {
+        pumping = true;
+        loop.at(time, this::pump);
+    }
+
+    private void open() {
+        if (!closed && !opened) {
+            opened = true;
+            handler.opened(this);
+        }
+    }
+
+    private void enqueue(@Nullable Message message, int bytes) {
+        if (!closed) {
+            incoming.add(new Packet(world.now() + network.delay(remote, loop.computer), message, bytes));
+            incomingBytes += bytes;
+            wake();
+        }
+    }
+
+    private void wake() {
+        if (!pumping && !incoming.isEmpty()) {
+            pumpAt(incoming.element().due);
+        }
+    }
+
+    private void pump() {
+        while (!incoming.isEmpty() && incoming.element().due <= world.now() && loop.alive()) {
+            if (!network.passes(remote, loop.computer)) {
+                network.block(this);
+                return;
+            }
+            open();
+            if (closed || (accepted && !writable())) {
+                // The other end wakes this one when it has read something.
+                pumping = false;
+                return;
+            }
+            Packet packet = incoming.remove();
+            incomingBytes -= packet.bytes;
+            if (packet.message == null) {
+                end("closed by " + remote);
+            } else {
+                handler.received(this, packet.message);
+            }
+        }
+        pumping = false;
+        wake();
+        if (peer != null) {
+            peer.wake();
+        }
+    }
+
+    private static Message decode(byte[] bytes) {
+        try {
+            return Message.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static String text(Message message) {
+        return TextFormat.printer().emittingSingleLine(true).printToString(message);
+    }
+}

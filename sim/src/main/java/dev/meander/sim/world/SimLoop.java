@@ -1,0 +1,129 @@
+package dev.meander.sim.world;
+
+import static dev.meander.sim.world.World.MICROS;
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.protocol.Loop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+
+/** One process, from its start to its death. */
+public final class SimLoop implements Loop {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    final Computer computer;
+    private final World world;
+    private final RandomGenerator random;
+    private final long clockOrigin;
+    private final long turnNanos;
+    /** What came due during a pause, oldest first. */
+    private final Queue<Runnable> overdue = new ArrayDeque<>();
+
+    private boolean alive = true;
+    private int pauses;
+    private boolean running;
+    private long stumbleNanos;
+
+    public SimLoop(Computer computer) {
+        this.computer = computer;
+        this.world = computer.world;
+        this.random = world.random().split();
+        // Nothing may rest on a monotonic clock's origin, or carry a reading over a restart.
+        this.clockOrigin = (world.chance(0.5) ? 0 : world.between(1, 1_000_000 * SECONDS)) - computer.elapsedNanos();
+        this.turnNanos = world.between(2 * MICROS, 200 * MICROS);
+    }
+
+    @Override
+    public long nanos() {
+        long reading = clockOrigin + computer.elapsedNanos();
+        if (stumbleNanos > 0 && running && random.nextInt(8) == 0) {
+            long duration = stumbleNanos;
+            stumbleNanos = 0;
+            world.trace(() -> computer + " stands still inside a task for " + World.format(duration));
+            pause();
+            world.runInsideTask(duration);
+            resume();
+        }
+        return reading;
+    }
+
+    @Override
+    public long wallMicros() {
+        return computer.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        at(world.now() + turnNanos, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        at(world.now() + Math.max(turnNanos, computer.trueDuration(delayNanos)), task);
+    }
+
+    /** Runs the task in this process at a true time, or as soon after as it is not paused. */
+    public void at(long time, Runnable task) {
+        world.at(time, () -> {
+            if (pauses > 0 || !overdue.isEmpty()) {
+                overdue.add(task);
+            } else {
+                run(task);
+            }
+        });
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    public void kill() {
+        alive = false;
+        overdue.clear();
+    }
+
+    /** Pauses nest. */
+    public void pause() {
+        pauses++;
+    }
+
+    public void resume() {
+        pauses--;
+        world.after(0, () -> {
+            while (pauses == 0 && !overdue.isEmpty()) {
+                run(overdue.remove());
+            }
+        });
+    }
+
+    /** Soon pauses just after a reading of the clock, as a garbage collector might, so that the reading is stale. */
+    public void stumble(long duration) {
+        stumbleNanos = duration;
+    }
+
+    private void run(Runnable task) {
+        if (!alive) {
+            return;
+        }
+        boolean timed = computer.metered;
+        long before = timed ? THREADS.getCurrentThreadCpuTime() : 0;
+        running = true;
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            throw new AssertionError("crash: " + computer + " threw " + e, e);
+        }
+        running = false;
+        if (timed) {
+            computer.cpuNanos += THREADS.getCurrentThreadCpuTime() - before;
+        }
+    }
+}

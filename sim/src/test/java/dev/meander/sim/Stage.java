@@ -1,0 +1,109 @@
+package dev.meander.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Settings;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Aftermath;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.RestCheck;
+import dev.meander.sim.cluster.RoutingCheck;
+import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.Town;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.World;
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A formed cluster in three zones, with one client and one town, for a scripted scenario. */
+final class Stage {
+    final World world;
+    final SimCluster cluster;
+    final SimClient client;
+    final Town town;
+
+    Stage(long seed, int servers, Map<String, String> settings) {
+        world = new World(seed, null);
+        cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), new Settings(settings), 3);
+        cluster.startServers(servers);
+        rest();
+        client = cluster.addClient(options -> options.withPageBytes(200));
+        town = new Town(world, new Point(48.85, 2.35), 2000, 0.1);
+    }
+
+    static Name bike(int number) {
+        return new Name("bikes", "b" + number);
+    }
+
+    static Key key(Name name, Point place) {
+        return name.stored().groundKey(place.cell());
+    }
+
+    void rest() {
+        new RestCheck(cluster).awaitRest(180);
+    }
+
+    void put(Name name, Point place) {
+        assertThat(client.writeNow(Edit.put(name, place)).error()).isNull();
+    }
+
+    void populate(int bikes) {
+        IntStream.range(0, bikes).forEach(number -> put(bike(number), town.place()));
+    }
+
+    void split(Key key) {
+        cluster.await("a split", 30, () -> {
+            RangeDescriptor range = cluster.rangeOf(key);
+            Order.Split.Builder split = Order.Split.newBuilder().addKeys(Wire.of(key));
+            cluster.order(Order.newBuilder().setRange(range.getId()).setSplit(split));
+            return Wire.span(range).start().equals(key);
+        });
+    }
+
+    /** Moves the key's range onto exactly these three servers. The planner is free to move it off again. */
+    void place(Key key, List<Machine> targets) {
+        List<Long> wanted =
+                targets.stream().map(machine -> machine.host().self().getId()).toList();
+        cluster.await("a move to " + targets, 60, () -> {
+            RangeDescriptor range = cluster.rangeOf(key);
+            List<Long> held =
+                    Wire.replicas(range.getMembers()).stream().map(Ids::nodeOf).toList();
+            List<Long> missing =
+                    wanted.stream().filter(node -> !held.contains(node)).toList();
+            List<Long> extra =
+                    held.stream().filter(node -> !wanted.contains(node)).toList();
+            if (!missing.isEmpty()) {
+                Order.Move.Builder move =
+                        Order.Move.newBuilder().setAdd(missing.getFirst()).setRemove(extra.getFirst());
+                cluster.order(Order.newBuilder().setRange(range.getId()).setMove(move));
+            }
+            return extra.isEmpty();
+        });
+    }
+
+    /** Moves the key's range onto servers that hold none of it now. */
+    void moveAway(Key key) {
+        List<Machine> holders = cluster.holders(cluster.rangeOf(key));
+        place(
+                key,
+                cluster.running().stream()
+                        .filter(machine -> !holders.contains(machine))
+                        .limit(3)
+                        .toList());
+    }
+
+    /** The checks that end every run. Returns the run's counts. */
+    Map<String, Long> finish() {
+        new Aftermath(cluster, new RoutingCheck(cluster)).check(List.of(town));
+        return world.counts();
+    }
+}
