@@ -1,0 +1,91 @@
+package dev.meander.server.ground;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Counters;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepReply.Result;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GroundStateTest {
+    private static final ItemName BIKE = ItemName.of("bikes".getBytes(UTF_8), "1".getBytes(UTF_8));
+    private static final long WEST = Geo.cell(0, 10);
+    private static final long EAST = Geo.cell(0, 100);
+
+    private final GroundState ground = new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters());
+
+    GroundStateTest() {
+        ground.loader().install();
+    }
+
+    @Test
+    void aLateArrivalIsStoppedByTheNoteAndThenByTheFloor() {
+        step(ground, arrive(1, 10));
+        assertThat(step(ground, arrive(2, 100).setOrigin(WEST))).isEqualTo(Result.DONE);
+
+        assertThat(step(ground, arrive(1, 10))).isEqualTo(Result.SUPERSEDED);
+        ground.apply(Command.newBuilder().setForget(ground.unforgottenMark()).build(), new Changes());
+        assertThat(step(ground, arrive(1, 10))).isEqualTo(Result.BELOW_FLOOR);
+        assertThat(step(ground, arrive(2, 100).setOrigin(WEST))).isEqualTo(Result.DONE);
+        assertThat(ground.items()).isEqualTo(1);
+    }
+
+    @Test
+    void aMoveAcrossASplitTakesTwoSteps() {
+        step(ground, arrive(1, 10));
+        GroundState east = (GroundState) ground.splitOff(new Key(EAST, 0));
+        Change.Builder move = arrive(2, 100).setOrigin(WEST);
+
+        assertThat(step(ground, move)).isEqualTo(Result.NOT_HERE);
+        assertThat(step(east, move)).isEqualTo(Result.ARRIVED);
+        assertThat(step(ground, move.clearArrive())).isEqualTo(Result.DONE);
+        assertThat(ground.fetch(WEST, BIKE).getNote().getToCell()).isEqualTo(EAST);
+        assertThat(east.fetch(EAST, BIKE).getItem().getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void aNoteAgesFromWhenItIsKnownToBeComplete() {
+        step(ground, arrive(1, 10));
+        step(ground, arrive(2, 100).setOrigin(WEST));
+
+        ground.progressed(7, 6, 1_000_000_000);
+        assertThat(notesSince(5_000_000_000L)).containsExactly(2L);
+        ground.progressed(7, 7, 6_000_000_000L);
+        assertThat(notesSince(5_000_000_000L)).containsExactly(2L);
+        assertThat(notesSince(7_000_000_000L)).isEmpty();
+    }
+
+    private List<Long> notesSince(long nanos) {
+        List<Long> versions = new ArrayList<>();
+        ground.forEachNoteSince(nanos, note -> versions.add(note.version));
+        return versions;
+    }
+
+    private static Change.Builder arrive(long version, double lon) {
+        return Change.newBuilder()
+                .setName(BIKE.toWire())
+                .setVersion(version)
+                .setArrive(true)
+                .setLon(lon)
+                .setCell(Geo.cell(0, lon));
+    }
+
+    private static Result step(GroundState range, Change.Builder step) {
+        Command command = Command.newBuilder()
+                .setSteps(StepRequest.newBuilder().addSteps(step))
+                .build();
+        return ((StepReply.Builder) range.apply(command, new Changes())).getResults(0);
+    }
+}

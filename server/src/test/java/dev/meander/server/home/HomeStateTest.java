@@ -1,0 +1,83 @@
+package dev.meander.server.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.home.HomeState.Decision;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.Place;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import org.junit.jupiter.api.Test;
+
+class HomeStateTest {
+    private static final ItemName BIKE = ItemName.of("bikes".getBytes(UTF_8), "1".getBytes(UTF_8));
+
+    private final HomeState home = new HomeState(Span.HOMES, RangeMeta.getDefaultInstance());
+
+    HomeStateTest() {
+        home.loader().install();
+    }
+
+    @Test
+    void aRetryGetsItsFirstResultEvenAfterAnotherClientHasWritten() {
+        WriteResult first = run(write(1, 100), 5);
+        WriteResult other = run(write(2, 100), 6);
+
+        assertThat(run(write(1, 100), 5)).isEqualTo(first);
+        assertThat(home.table().get(BIKE).version()).isEqualTo(other.getVersion());
+        assertThat(home.table().get(BIKE).cell()).isEqualTo(6);
+    }
+
+    @Test
+    void aCopyThatOutlivesItsReceiptIsRefused() {
+        long version = run(write(1, 100), 5).getVersion();
+        home.apply(Command.newBuilder().setForget(version).build(), new Changes());
+
+        assertThat(run(write(1, 100), 5).getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+    }
+
+    @Test
+    void aConflictStaysAConflictWhenItsConditionLaterHolds() {
+        run(write(1, 100), 5);
+        Write.Builder claim = write(2, 100).setIfAbsent(true);
+        assertThat(run(claim, 6).getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
+        run(write(1, 200).setDelete(true), 0);
+
+        assertThat(run(claim, 6).getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
+        assertThat(home.items()).isZero();
+    }
+
+    @Test
+    void versionsRiseAcrossADeleteWhoseRowIsGone() {
+        run(write(1, 100), 5);
+        long deleted = run(write(1, 5000).setDelete(true), 0).getVersion();
+        home.apply(Command.newBuilder().setForget(deleted).build(), new Changes());
+        home.tidy(new Changes());
+
+        assertThat(home.table().get(BIKE)).isEqualTo(HomeRow.ABSENT);
+        assertThat(run(write(2, deleted), 5).getVersion()).isGreaterThan(deleted);
+    }
+
+    private static Write.Builder write(long client, long stamp) {
+        return Write.newBuilder().setName(BIKE.toWire()).setClient(client).setStamp(stamp);
+    }
+
+    /** Logs the write and then that it is done. */
+    private WriteResult run(Write.Builder write, long cell) {
+        WriteResult result = apply(HomeBatch.newBuilder().addWrites(write).addCells(cell))[0].result();
+        apply(HomeBatch.newBuilder()
+                .addDone(Place.newBuilder().setName(BIKE.toWire()).setVersion(result.getVersion())));
+        return result;
+    }
+
+    private Decision[] apply(HomeBatch.Builder batch) {
+        return (Decision[]) home.apply(Command.newBuilder().setHome(batch).build(), new Changes());
+    }
+}
