@@ -41,7 +41,6 @@ public final class Leadership {
 
     final SplitPolicy splitPolicy;
     final Merger merger;
-    final LogKeeper logKeeper;
 
     private final Replica replica;
     private final Raft raft;
@@ -66,7 +65,6 @@ public final class Leadership {
         this.merger = new Merger(replica, this);
         this.splitPolicy = new SplitPolicy(replica);
         this.retention = new Retention(replica, this);
-        this.logKeeper = new LogKeeper(replica);
     }
 
     /** Why no write should be proposed now, or null. */
@@ -194,7 +192,6 @@ public final class Leadership {
     void tick(long nowNanos) {
         grants.tick(nowNanos);
         retention.tick(nowNanos, grants.complete());
-        logKeeper.tick(nowNanos);
         splitPolicy.tick(nowNanos);
         reviewDue = true;
         if (!replica.replicas().persistence.hasRoom() || replica.peers().isStopping()) {

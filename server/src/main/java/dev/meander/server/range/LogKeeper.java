@@ -29,6 +29,7 @@ final class LogKeeper {
         Raft raft = replica.raft();
         boolean roomy = raft.logBytes() <= replica.services().settings().get(Setting.LOG_KEEP_BYTES)
                 && replica.replicas().residency.hasRoomForLogs();
+        pins.keySet().retainAll(Wire.replicas(raft.members()));
         long dropTo = replica.applied();
         for (long member : Wire.replicas(raft.members())) {
             if (member == replica.self()) {

@@ -47,6 +47,7 @@ public final class Replica implements Output {
     private final Raft raft;
     private final RangeKind kind;
     final Reader reader;
+    final LogKeeper logKeeper = new LogKeeper(this);
 
     private RangeDescriptor descriptor;
     private Span span;
@@ -244,7 +245,10 @@ public final class Replica implements Output {
         }
         leadership().ifPresent(leader -> leader.tick(nowNanos));
         long dropTo = Math.min(applied, leaderLogBase);
-        if (!raft.isLeader() && dropTo > raft.baseIndex()) {
+        if (raft.isLeader()) {
+            // Also before it has committed in its term: the majority for that may need a snapshot first.
+            logKeeper.tick(nowNanos);
+        } else if (dropTo > raft.baseIndex()) {
             raft.compact(dropTo);
         }
         state.tidy(replicas.persistence.changes());

@@ -85,7 +85,7 @@ final class SnapshotSender {
                 return;
             }
             ReplicaRecord record = header().setMeta(replica.state().meta()).build();
-            replica.leadership().ifPresent(leader -> leader.logKeeper.pin(target.member, replica.applied()));
+            replica.logKeeper.pin(target.member, replica.applied());
             SnapshotRows rows = new SnapshotRows((int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
             replicas.persistence.read(replica, rows, done -> sendNext(record, done));
         }
@@ -111,7 +111,7 @@ final class SnapshotSender {
 
         void installed(ReplicaRecord record) {
             services.counters().count(SNAPSHOTS_SENT);
-            if (replica.leadership().isPresent() && Wire.isMember(replica.descriptor(), target.member)) {
+            if (replica.raft().isLeader() && Wire.isMember(replica.descriptor(), target.member)) {
                 replica.raft().snapshotSent(target.member, record.getRaft().getBaseIndex());
                 replica.wake();
             }
