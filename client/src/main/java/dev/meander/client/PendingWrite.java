@@ -71,18 +71,19 @@ final class PendingWrite {
                 .setValue(UnsafeByteOperations.unsafeWrap(write.value))
                 .setClient(client)
                 .setStamp(stamp)
+                .setFolded(superseded.size())
                 .setIfAbsent(write.condition == Write.Condition.ABSENT)
                 .setIfPresent(write.condition == Write.Condition.PRESENT)
                 .setIfVersion(write.version)
                 .build();
     }
 
-    /** A superseded put gets a version just below the stored one, so that a condition on it fails, as it should. */
+    /** Superseded puts get the versions that the home has left free below the stored one. */
     void report(Outcome outcome) {
         boolean existed = outcome.existed();
+        long version = outcome.version() - superseded.size();
         for (PendingWrite earlier : superseded) {
-            earlier.caller.done(
-                    earlier.index, outcome.saved() ? new Outcome(outcome.version() - 1, existed, null) : outcome);
+            earlier.caller.done(earlier.index, outcome.saved() ? new Outcome(version++, existed, null) : outcome);
             existed = outcome.saved();
         }
         caller.done(index, existed == outcome.existed() ? outcome : new Outcome(outcome.version(), true, null));

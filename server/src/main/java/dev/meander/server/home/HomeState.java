@@ -106,6 +106,7 @@ public final class HomeState implements RangeState {
         if ((last != null && write.getStamp() < last.stamp()) || write.getStamp() < forgotten) {
             return STALE;
         }
+        highestVersion += Integer.toUnsignedLong(write.getFolded());
         long version = nextVersion(Math.max(clock, write.getStamp() + 1));
         boolean conflict = (write.getIfAbsent() && row.exists())
                 || (write.getIfPresent() && !row.exists())
