@@ -54,7 +54,7 @@ final class Election {
     }
 
     boolean won() {
-        return log.quorum().agrees(voter -> voter == self || granted.contains(voter));
+        return stands() && log.quorum().agrees(voter -> voter == self || granted.contains(voter));
     }
 
     /** Lets a rival that timed out at the same moment go first. Only once, since the rival may be unable to win. */
@@ -72,8 +72,7 @@ final class Election {
     }
 
     void flush(Output output) {
-        // Unsynced, a candidate could restart with a shorter log, seek the same term and collect the earlier votes.
-        if (!askDue || !(isPreVote() || ledger.termIsDurable())) {
+        if (!askDue || !stands()) {
             return;
         }
         askDue = false;
@@ -86,5 +85,11 @@ final class Election {
                         .setTransfer(kind == Kind.TRANSFER));
             }
         }
+    }
+
+    // Before its own vote is synced, a candidate could restart and give the same term to another, or seek it again
+    // with a shorter log and collect the earlier votes. That holds for a sole voter too.
+    private boolean stands() {
+        return isPreVote() || ledger.termIsDurable();
     }
 }

@@ -159,10 +159,6 @@ final class Leader {
     }
 
     void flush(Output output) {
-        // Only a sole voter leads before its term is synced. It could restart and use the term for other entries.
-        if (!ledger.termIsDurable()) {
-            return;
-        }
         for (Progress follower : followers) {
             while (follower.previous() >= log.base() && follower.previous() < log.last() && follower.mayAppend()) {
                 sendEntries(follower, output);

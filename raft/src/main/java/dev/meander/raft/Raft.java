@@ -32,7 +32,7 @@ public final class Raft {
     private boolean owesVote;
     private long lastRound;
 
-    /** All of {@code state} is durable, and its base is committed and applied. */
+    /** All of {@code state} is durable, and its base is committed and applied. A sole voter leads after one sync. */
     public Raft(
             long range, long self, RaftState state, Members membersAtBase, int electionTicks, RandomGenerator random) {
         this.self = self;
@@ -126,6 +126,8 @@ public final class Raft {
         ledger.persisted(token);
         if (leading != null) {
             leading.advanceCommit();
+        } else if (election != null) {
+            advanceIfWon(election);
         }
     }
 

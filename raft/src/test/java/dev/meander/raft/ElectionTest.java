@@ -13,15 +13,15 @@ class ElectionTest {
     private final Group group = Group.led(3, voters(1, 2, 3));
 
     @Test
-    void aSoleVoterLeadsAtOnceButSendsAndCommitsOnlyAfterItsSync() {
+    void aSoleVoterLeadsAsSoonAsItsTermIsSynced() {
         Group sole = new Group(2, withLearner(voters(1), 2), 1);
         sole.replica(1).diskStalled = true;
-        long index = sole.write(1);
+        assertThat(sole.write(1)).isZero();
         assertThat(sole.raft(1).commit()).isEqualTo(1);
         assertThat(sole.delivered).isEmpty();
         sole.replica(1).diskStalled = false;
         sole.settle();
-        assertThat(sole.raft(2).commit()).isEqualTo(index);
+        assertThat(sole.write(1)).isEqualTo(sole.raft(2).commit());
     }
 
     @Test

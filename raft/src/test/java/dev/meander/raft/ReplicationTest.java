@@ -60,6 +60,40 @@ class ReplicationTest {
     }
 
     @Test
+    void nothingIsAcknowledgedInATermThatIsNotSynced() {
+        group.write(1);
+        group.isolate(3);
+        group.replica(3).diskStalled = true;
+        group.deliver(appendOfEntryThree(3, 2));
+        assertThat(group.dropped).isEmpty();
+        group.replica(3).diskStalled = false;
+        group.settle();
+        assertThat(group.dropped).extracting(RaftMessage::getIndex).containsExactly(3L);
+    }
+
+    @Test
+    void anEarlierTermsEntryCommitsOnlyWithOneOfThisTerm() {
+        group.isolate(1);
+        group.raft(1).propose(ByteString.copyFrom(new byte[(int) Leader.MAX_APPEND_BYTES]));
+        group.settle();
+        group.replica(1).restart();
+        // The large entry travels alone, and the opening entry behind it is lost.
+        group.drop = message -> message.getEntriesList().stream().anyMatch(entry -> entry.getTerm() == 3);
+        group.raft(1).campaign();
+        group.tick(2);
+        assertThat(group.raft(1).match(2)).isEqualTo(3);
+        assertThat(group.raft(1).commit()).isLessThan(3);
+    }
+
+    @Test
+    void aSnapshotFromALaterTermIsNoAcknowledgementToAnOldLeader() {
+        group.isolate(3);
+        group.replica(3).install(new Replica.Applied(5, 2, 0, voters(1, 2, 3)));
+        group.deliver(appendOfEntryThree(3, 3));
+        assertThat(group.dropped).singleElement().matches(RaftMessage::getRejected);
+    }
+
+    @Test
     void aSilentFollowerIsSentABoundedAmount() {
         group.isolate(3);
         ByteString large = ByteString.copyFrom(new byte[300_000]);
