@@ -23,6 +23,7 @@
     <module>bench</module>
     <module>check</module>
     <module>cli</module>
+    <module>examples</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

@@ -38,7 +38,7 @@ final class ControlCall extends Operation {
             onReply.accept(reply.getControlReply());
             return;
         }
-        Failure failure = reply.getFailure();
+        Failure failure = Peers.failureOf(reply);
         MeanderException error = MeanderException.of(failure);
         boolean lost = Peers.isLost(reply);
         boolean unreachable = lost && cluster.map.position() == 0 && cluster.loop.nanos() - startNanos > ATTEMPT_NANOS;

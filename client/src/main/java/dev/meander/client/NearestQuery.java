@@ -21,8 +21,6 @@ final class NearestQuery extends Query {
     private static final double FIRST_REACH = 0.1;
 
     private static final int REACH_GROWTH = 4;
-    /** A nearest reply is not paged, so it may be this many pages long before the server leaves out its values. */
-    private static final long PAGES = 16;
 
     private final NearestRows nearest;
     private final Runnable onTooBig;
@@ -113,8 +111,7 @@ final class NearestQuery extends Query {
 
     @Override
     QueryRequest.Builder request() {
-        int bytes = (int) Math.min(Integer.MAX_VALUE, PAGES * options.pageBytes());
-        return super.request().setLimit(search.limit).setPageBytes(bytes);
+        return super.request().setLimit(search.limit);
     }
 
     @Override

@@ -300,6 +300,7 @@ final class Writer {
             case INVALID, TOO_LARGE, UNAUTHORIZED ->
                 order.fail(pending, MeanderException.of(failure).code(), failure.getMessage());
             default -> {
+                failure.getHintsList().forEach(cluster.map::learn);
                 pending.inDoubt = true;
                 pending.tour = null;
                 delayed.add(pending);

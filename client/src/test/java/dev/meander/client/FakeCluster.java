@@ -18,8 +18,10 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Servers n1, n2, ... in virtual time. At first n1 to n3 hold everything, and n1 leads. */
 final class FakeCluster implements Network {
@@ -104,6 +106,13 @@ final class FakeCluster implements Network {
         AsyncClient client = AsyncClient.on(loop, this, change.apply(ClientOptions.of("n:" + servers.size())));
         loop.await(client.ready());
         return client;
+    }
+
+    <T> List<T> read(Pages<T> pages) {
+        return Stream.generate(() -> loop.await(pages.next()))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::get)
+                .toList();
     }
 
     MeanderException failure(CompletableFuture<?> future) {

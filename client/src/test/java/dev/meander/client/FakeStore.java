@@ -170,7 +170,7 @@ final class FakeStore {
         QueryReply.Builder reply = QueryReply.newBuilder().setWindowMicros(request.getWindowMicros());
         long bytes = 0;
         for (int i = 0; i < found.size(); i++) {
-            if (bytes >= request.getPageBytes()) {
+            if (bytes >= request.getPageBytes() * (request.getLimit() > 0 ? 16L : 1)) {
                 reply.setPageFull(true);
                 if (request.getLimit() == 0) {
                     answered.remove(new Span(found.get(i).key, Key.END));

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,10 +71,9 @@ class RandomSearchTest {
         assertThat(chases).isPositive();
 
         List<String> exported = new ArrayList<>();
-        Pages<List<Item>> pages = client.export(List.of());
-        for (Optional<List<Item>> page; (page = cluster.loop.await(pages.next())).isPresent(); ) {
-            page.get().forEach(item -> exported.add(item.layer() + "/" + item.id()));
-        }
+        cluster.read(client.export(List.of())).stream()
+                .flatMap(List::stream)
+                .forEach(item -> exported.add(item.layer() + "/" + item.id()));
         assertThat(sorted(exported)).isEqualTo(expected);
     }
 
@@ -162,12 +160,9 @@ class RandomSearchTest {
     }
 
     private List<String> streamed(AsyncClient client, Search search) {
-        List<String> all = new ArrayList<>();
-        Pages<Answer> pages = client.stream(search);
-        for (Optional<Answer> page; (page = cluster.loop.await(pages.next())).isPresent(); ) {
-            all.addAll(names(page.get()));
-        }
-        return all;
+        return cluster.read(client.stream(search)).stream()
+                .flatMap(page -> names(page).stream())
+                .toList();
     }
 
     private static List<String> names(Answer answer) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,10 +92,6 @@ class StreamTest {
     }
 
     private <T> int drain(Pages<T> pages, ToIntFunction<T> size) {
-        int count = 0;
-        for (Optional<T> page; (page = cluster.loop.await(pages.next())).isPresent(); ) {
-            count += size.applyAsInt(page.get());
-        }
-        return count;
+        return cluster.read(pages).stream().mapToInt(size).sum();
     }
 }

@@ -44,7 +44,7 @@ class WriteTest {
     @Test
     void aLostReplyIsRetriedUnderTheSameStampAfterTheHomeHasMoved() {
         leader.once(WRITE, (request, serve) -> {
-            serve.get();
+            assertThat(serve.get().getWriteReply().getResults(0).hasFailure()).isFalse();
             cluster.place(Span.HOMES, 4, 5, 6);
             return Wire.failed(Code.IN_DOUBT, "leadership was lost");
         });

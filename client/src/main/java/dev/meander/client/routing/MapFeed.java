@@ -128,7 +128,7 @@ public final class MapFeed {
     private void received(String address, Message reply) {
         busy = false;
         if (!reply.hasMapReply()) {
-            failure = reply.getFailure();
+            failure = Peers.failureOf(reply);
             leave(address);
             if (++failures < Math.min(sources.size(), 4)) {
                 ask();

@@ -3,6 +3,7 @@ package dev.meander.client.routing;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Server;
@@ -58,6 +59,14 @@ public final class Peers {
     /** Whether the request or its reply was lost on the way, so that the failure is not the server's word. */
     public static boolean isLost(Message reply) {
         return reply.getCall() == 0 && reply.hasFailure();
+    }
+
+    /** A server turns away a wrong token by closing the link, which waiting will not cure. */
+    public static Failure failureOf(Message reply) {
+        Failure failure = reply.getFailure();
+        return isLost(reply) && failure.getMessage().contains(": unauthorized: ")
+                ? failure.toBuilder().setCode(Failure.Code.UNAUTHORIZED).build()
+                : failure;
     }
 
     /** Pings the server, unless a ping is under way or one was sent just now. */
