@@ -18,23 +18,34 @@ final class Adjacency {
 
     private static final double ALONG_CURVE_TINY = 0.4;
 
-    /** {@code share} of the searches that start in range {@code from} also reach range {@code to}. */
-    record Link(int from, int to, float share) {
-        int other(int one) {
-            return one == from ? to : from;
+    /** The links of one range, both ways. Flat, because the balancer does little else than walk them. */
+    static final class Links {
+        int count;
+        /** The range at the other end. */
+        int[] ends = new int[4];
+        /** The share of the searches starting at one end that reach the other; negative when they start there. */
+        float[] shares = new float[4];
+
+        private void add(int end, double share) {
+            if (count == ends.length) {
+                ends = Arrays.copyOf(ends, 2 * count);
+                shares = Arrays.copyOf(shares, 2 * count);
+            }
+            ends[count] = end;
+            shares[count++] = (float) share;
         }
     }
 
     private final List<Span> spans;
     private final long[] starts;
     private final Map<Span, long[]> probes = new HashMap<>();
-    private final List<List<Link>> links = new ArrayList<>();
+    private final List<Links> links = new ArrayList<>();
 
     /** Has no links until each piece has been {@linkplain #connect connected}. */
     Adjacency(List<Piece> pieces) {
         spans = pieces.stream().map(piece -> piece.span).toList();
         starts = spans.stream().mapToLong(span -> span.start().cell()).toArray();
-        spans.forEach(span -> links.add(new ArrayList<>()));
+        spans.forEach(span -> links.add(new Links()));
     }
 
     boolean fits(List<Piece> pieces) {
@@ -42,8 +53,7 @@ final class Adjacency {
                 && pieces.stream().allMatch(piece -> piece.span.equals(spans.get(piece.index)));
     }
 
-    /** Both those that leave the piece and those that reach it. */
-    List<Link> links(Piece piece) {
+    Links links(Piece piece) {
         return links.get(piece.index);
     }
 
@@ -83,8 +93,7 @@ final class Adjacency {
     }
 
     private void link(int from, int to, double share) {
-        Link link = new Link(from, to, (float) share);
-        links.get(from).add(link);
-        links.get(to).add(link);
+        links.get(from).add(to, share);
+        links.get(to).add(from, -share);
     }
 }

@@ -124,26 +124,29 @@ final class Balancer {
 
         private void weighLinks(int i) {
             Piece piece = mine.get(i);
-            List<Adjacency.Link> links = adjacency.links(piece);
-            int[] ends = new int[links.size()];
-            innerLoss[i] = new double[links.size()];
+            Adjacency.Links links = adjacency.links(piece);
+            int[] ends = new int[links.count];
+            innerLoss[i] = new double[links.count];
             int count = 0;
-            for (Adjacency.Link link : links) {
-                Piece other = territories.pieces.get(link.other(piece.index));
-                boolean together = other.goal.contains(giver);
-                int shared = Score.shared(piece.goal, other.goal);
-                double saving = score.saving(link, together ? shared - 1 : shared);
+            for (int link = 0; link < links.count; link++) {
+                int other = links.ends[link];
+                int shared = 0;
+                for (int copy = 0; copy < Policy.COPIES; copy++) {
+                    shared += territories.holds(other, territories.holder(piece.index, copy)) ? 1 : 0;
+                }
+                boolean together = territories.holds(other, giver.index);
+                double saving = score.saving(piece.index, other, links.shares[link], together ? shared - 1 : shared);
                 if (together) {
                     hold[i] += saving;
-                    if (slots[other.index] >= 0) {
-                        ends[count] = slots[other.index];
+                    if (slots[other] >= 0) {
+                        ends[count] = slots[other];
                         innerLoss[i][count++] = saving;
                     }
                 }
-                for (int s = 0; shared < Policy.COPIES && s < other.goal.size(); s++) {
-                    Site site = other.goal.get(s);
-                    if (site.canReplace(giver, piece.goal)) {
-                        pulls.computeIfAbsent(site, key -> new double[mine.size()])[i] += saving;
+                for (int copy = 0; shared < Policy.COPIES && copy < Policy.COPIES; copy++) {
+                    int holder = territories.holder(other, copy);
+                    if (holder >= 0 && sites.all.get(holder).canReplace(giver, piece.goal)) {
+                        pulls.computeIfAbsent(sites.all.get(holder), key -> new double[mine.size()])[i] += saving;
                     }
                 }
             }

@@ -34,9 +34,13 @@ public final class Forecast {
 
     /** In full ranges. */
     double size(Span span) {
-        return fullnessPerCell
-                * (firstAtOrAfter(cells, span.end().cell())
-                        - firstAtOrAfter(cells, span.start().cell()));
+        return fullnessPerCell * count(cells, span);
+    }
+
+    /** How many of the sorted cells lie in the span. */
+    public static int count(long[] cells, Span span) {
+        return firstAtOrAfter(cells, span.end().cell())
+                - firstAtOrAfter(cells, span.start().cell());
     }
 
     /** How many homes the items need. */
@@ -73,7 +77,7 @@ public final class Forecast {
         return chosen.build().toArray();
     }
 
-    private static int firstAtOrAfter(long[] sorted, long value) {
+    static int firstAtOrAfter(long[] sorted, long value) {
         int low = 0;
         int high = sorted.length;
         while (low < high) {

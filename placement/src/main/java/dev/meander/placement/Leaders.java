@@ -3,6 +3,7 @@ package dev.meander.placement;
 import dev.meander.protocol.RangeKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -14,8 +15,8 @@ import java.util.Map;
  * leadership is passed along a path of servers to one that leads too little.
  */
 final class Leaders {
-    private static final int GIVERS = 32;
-    private static final int HANDOVERS_PER_GIVER = 4;
+    private static final int GIVERS = 64;
+    private static final int HANDOVERS_PER_GIVER = 16;
     private static final int SEARCH_STEPS = 600;
     /** In mean servers: smaller differences are noise. */
     private static final double BAND = 0.2;
@@ -30,6 +31,8 @@ final class Leaders {
     private final double workUnit;
     private final double[] loads;
     private final List<List<Piece>> led = new ArrayList<>();
+    /** A server starts to shed above this, and then sheds a little more than it must. */
+    private double enough;
 
     Leaders(Sites sites, Territories territories, Policy policy, Orders orders) {
         this.sites = sites;
@@ -65,8 +68,10 @@ final class Leaders {
     }
 
     List<Site> givers() {
+        enough = Arrays.stream(loads).sum() / Math.max(1, sites.staying.size()) + BAND;
         return sites.staying.stream()
-                .filter(site -> !led.get(site.index).isEmpty())
+                .filter(site ->
+                        loads[site.index] > enough && !led.get(site.index).isEmpty())
                 .sorted(Comparator.comparingDouble(site -> -loads[site.index]))
                 .limit(GIVERS)
                 .toList();
@@ -75,7 +80,7 @@ final class Leaders {
     void relieve(Site giver) {
         led.get(giver.index).sort(Comparator.comparingDouble(piece -> -weight(piece)));
         int handed = 0;
-        while (handed < HANDOVERS_PER_GIVER && handOver(giver)) {
+        while (handed < HANDOVERS_PER_GIVER && loads[giver.index] > enough - BAND / 2 && handOver(giver)) {
             handed++;
         }
     }

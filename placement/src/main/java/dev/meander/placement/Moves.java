@@ -14,7 +14,7 @@ final class Moves {
     /** Repairs and surges have some budget to themselves, so they never queue behind slow balancing. */
     private static final double URGENT_BUDGET = 5;
 
-    private static final double LEAST_COST = 0.04;
+    private static final double LEAST_COST = 0.02;
     /** A range cannot split while it moves, so one that wants to is given this long first. */
     private static final long SPLIT_FIRST_MILLIS = 3000;
 
@@ -72,14 +72,8 @@ final class Moves {
         }
         Site remove = piece.now.size() < piece.goal.size() ? null : toRemove(piece);
         Site add = piece.now.size() > piece.goal.size() ? null : toAdd(piece, remove);
-        if (add != null) {
-            double budget = isUrgent(piece) ? URGENT_BUDGET : BUDGET;
-            int leader = sites.get(piece.state.leader()).index;
-            if (!add.accepts()
-                    || (piece.kind != RangeKind.CONTROL && Math.max(sending[leader], receiving[add.index]) >= budget)) {
-                return;
-            }
-            charge(piece, add);
+        if (add != null && !reserve(piece, add)) {
+            return;
         }
         orders.add(
                 piece,
@@ -87,6 +81,28 @@ final class Moves {
                         .setMove(Order.Move.newBuilder()
                                 .setAdd(add == null ? 0 : add.id)
                                 .setRemove(remove == null ? 0 : remove.id)));
+    }
+
+    /** False if the copy has to wait. The leader sends it, so a swamped one hands over to an idle member. */
+    private boolean reserve(Piece piece, Site receiver) {
+        double budget = isUrgent(piece) ? URGENT_BUDGET : BUDGET;
+        boolean rationed = piece.kind != RangeKind.CONTROL;
+        if (!receiver.accepts() || (rationed && receiving[receiver.index] >= budget)) {
+            return false;
+        }
+        Site leader = sites.get(piece.state.leader());
+        if (rationed && sending[leader.index] >= budget) {
+            piece.now.stream()
+                    .filter(site -> site.accepts() && sending[site.index] < budget / 2)
+                    .min(Comparator.comparingDouble(site -> sending[site.index]))
+                    .ifPresent(site -> {
+                        sending[site.index] += LEAST_COST + piece.stored;
+                        orders.add(piece, piece.order().setLead(site.id));
+                    });
+            return false;
+        }
+        charge(piece, receiver);
+        return true;
     }
 
     /** The dead first, then one that shares its zone, and the leader last. */

@@ -26,6 +26,8 @@ final class Piece {
     /** Microseconds a second on each replica, with the leader's extra spread over them. */
     final double work;
 
+    final double readMicros;
+
     /** Its place among the ranges of its kind. */
     int index;
     /** What it counts for when sizes are balanced. */
@@ -48,6 +50,7 @@ final class Piece {
         stored = policy.fullness(
                 kind, (double) state.load().getItems(), (double) state.load().getBytes());
         work = Policy.replicaWork(state.load()) + Policy.leaderWork(state.load()) / Policy.COPIES;
+        readMicros = state.load().getReadMicros();
         Members members = range.getMembers();
         for (int i = 0; i < members.getVotersCount(); i++) {
             now.add(sites.get(Ids.nodeOf(members.getVoters(i))));

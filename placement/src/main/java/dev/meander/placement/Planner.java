@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * loop runs it a slice at a time.
  */
 public final class Planner {
+    /** A slice that an event loop can afford. */
+    public static final double SLICE_MICROS = 1500;
+
     /** Ground is balanced in full ranges, and homes in shares of all names. */
     private static final double LEAST_GROUND_UNIT = 1.5;
 

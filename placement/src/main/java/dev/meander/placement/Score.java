@@ -1,7 +1,6 @@
 package dev.meander.placement;
 
 import dev.meander.protocol.RangeKind;
-import java.util.List;
 
 /**
  * What the balancer lowers: searches that need several servers, uneven size and work, and copying. All in units of
@@ -19,6 +18,8 @@ final class Score {
     private static final double SURGE_BAND = 0.35;
     private static final double SURGE_WEIGHT = 30;
     private static final double COPY_PRICE = 0.2;
+    /** A busy range costs more to move, so that noise in its load cannot pay for it. */
+    private static final double DISTURBANCE_PRICE = 0.15;
     /** Even an empty range costs something to move, as a share of a full one. */
     private static final double LEAST_COPY = 0.05;
 
@@ -27,10 +28,8 @@ final class Score {
     private final double unit;
     private final double workUnit;
     private final double calmTotal;
-    private final double workTotal;
-    private final double[] calmAtStart;
-    private final double searchesPerSize;
-    private final double searchesPerMicro;
+    private final double surgeTotal;
+    private final double[] searches;
     private final double copyPrice;
 
     Score(Sites sites, Territories territories, RangeKind kind, Policy policy) {
@@ -38,16 +37,18 @@ final class Score {
         ground = kind == RangeKind.GROUND;
         unit = territories.unit();
         workUnit = workUnit(sites, policy);
-        calmAtStart = sites.all.stream().mapToDouble(site -> site.calmWork).toArray();
         calmTotal = sites.all.stream().mapToDouble(site -> site.calmWork).sum() / Policy.COPIES;
-        workTotal = totalWork(sites) / Policy.COPIES;
+        surgeTotal = totalWork(sites) / Policy.COPIES - calmTotal;
         // Searches are taken to follow the items, and up to half of them to follow the searches seen lately.
         double reads = territories.pieces.stream()
-                .mapToDouble(piece -> piece.state.load().getReadMicros())
+                .mapToDouble(piece -> piece.readMicros)
                 .sum();
         double seen = 0.5 * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
-        searchesPerSize = (1 - seen) / unit;
-        searchesPerMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
+        double perSize = (1 - seen) / unit;
+        double perMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
+        searches = territories.pieces.stream()
+                .mapToDouble(piece -> piece.size * perSize + piece.readMicros * perMicro)
+                .toArray();
         copyPrice = COPY_PRICE / (ground ? unit : Math.max(1, unit * territories.stored()));
     }
 
@@ -67,7 +68,7 @@ final class Score {
         double cost = SIZE_WEIGHT * beyond(Math.abs(territories.excess(site) + size / unit), SIZE_BAND);
         if (ground) {
             double calm = site.calmWork + calmWork - calmTotal * site.share;
-            double surge = calmAtStart[site.index] + site.surgeWork + surgeWork - workTotal * site.share;
+            double surge = site.surgeWork + surgeWork - surgeTotal * site.share;
             cost += CALM_WEIGHT * beyond(calm / workUnit, CALM_BAND)
                     + SURGE_WEIGHT * beyond(surge / workUnit, SURGE_BAND);
         }
@@ -79,28 +80,13 @@ final class Score {
     }
 
     /** What is saved when the ends of a link go from sharing {@code shared} servers to sharing one more. */
-    double saving(Adjacency.Link link, int shared) {
-        if (shared >= Policy.COPIES) {
-            return 0;
-        }
-        Piece from = territories.pieces.get(link.from());
-        double searches = from.size * searchesPerSize + from.state.load().getReadMicros() * searchesPerMicro;
-        return searches * link.share() * (CUT[shared] - CUT[shared + 1]);
+    double saving(int one, int other, float share, int shared) {
+        return (share > 0 ? searches[one] * share : searches[other] * -share) * (CUT[shared] - CUT[shared + 1]);
     }
 
     /** Negative when it calls off a copy that has not been made yet. */
     double price(Piece piece, Site from, Site to) {
         int copies = (piece.now.contains(from) ? 1 : 0) - (piece.now.contains(to) ? 1 : 0);
-        return copies * copyPrice * (LEAST_COPY + piece.stored);
-    }
-
-    static int shared(List<Site> one, List<Site> other) {
-        int shared = 0;
-        for (int i = 0; i < one.size(); i++) {
-            if (other.contains(one.get(i))) {
-                shared++;
-            }
-        }
-        return shared;
+        return copies * (copyPrice * (LEAST_COPY + piece.stored) + DISTURBANCE_PRICE * piece.work / workUnit);
     }
 }

@@ -1,6 +1,7 @@
 package dev.meander.placement;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The ranges of one kind, and how much of them each server is meant to hold. */
@@ -12,6 +13,9 @@ final class Territories {
     private final double leastUnit;
     private final double[] sizes;
     private final List<List<Piece>> held = new ArrayList<>();
+    /** The first three servers of each goal again, by index, where walking links does not chase pointers. */
+    private int[] holders = new int[0];
+
     private double total;
     private double stored;
 
@@ -27,6 +31,9 @@ final class Territories {
         piece.index = pieces.size();
         piece.size = size;
         pieces.add(piece);
+        if (holders.length < pieces.size() * Policy.COPIES) {
+            holders = Arrays.copyOf(holders, 2 * pieces.size() * Policy.COPIES);
+        }
         total += size;
         stored += piece.stored;
         goal.forEach(site -> give(piece, site));
@@ -64,6 +71,9 @@ final class Territories {
     }
 
     private void account(Piece piece, Site site, int sign) {
+        for (int copy = 0; copy < Policy.COPIES; copy++) {
+            holders[piece.index * Policy.COPIES + copy] = copy < piece.goal.size() ? piece.goal.get(copy).index : -1;
+        }
         sizes[site.index] += sign * piece.size;
         if (piece.surging) {
             site.surgeWork += sign * piece.work;
@@ -80,6 +90,15 @@ final class Territories {
                 .toList();
         held.set(site.index, new ArrayList<>(kept));
         return kept;
+    }
+
+    /** The index of a server in the goal of the piece with this index, or -1. */
+    int holder(int piece, int copy) {
+        return holders[piece * Policy.COPIES + copy];
+    }
+
+    boolean holds(int piece, int site) {
+        return holder(piece, 0) == site || holder(piece, 1) == site || holder(piece, 2) == site;
     }
 
     double total() {

@@ -11,8 +11,6 @@ import dev.meander.placement.Policy;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
-import dev.meander.server.config.Setting;
-import dev.meander.server.config.Settings;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -52,24 +50,11 @@ final class Controller {
 
     Controller(Host host, Consumer<OrderBatch> executeHere) {
         this.host = host;
-        policy = policy(host.config().settings());
+        policy = host.config().settings().placement();
         epoch = host.loop().random().nextLong();
         roster = new Roster(host);
         ledger = new Ledger(host, policy);
         planning = new Planning(host, policy, roster, ledger, executeHere);
-    }
-
-    static Policy policy(Settings settings) {
-        return new Policy(
-                settings.get(Setting.RANGE_MAX_ITEMS),
-                settings.get(Setting.RANGE_MAX_BYTES),
-                (double) settings.get(Setting.RANGE_HOT_WRITES),
-                settings.get(Setting.RANGE_HOT_READ_MS) * 1000.0,
-                (int) settings.get(Setting.REPLICAS_MIN),
-                settings.get(Setting.BUSY_MS) * 1000.0,
-                settings.get(Setting.REPAIR_MS),
-                settings.get(Setting.ZONE_REPAIR_MS),
-                settings.get(Setting.MERGE_MS));
     }
 
     void tick() {

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the planner round after round, in slices that leave the loop to queries, and sends out its orders. */
 final class Planning {
-    private static final double SLICE_MICROS = 1500;
     private static final long BETWEEN_SLICES = 4 * Timing.MILLI;
     private static final long BUSY_REST = 100 * Timing.MILLI;
     private static final long SETTLED_REST = 400 * Timing.MILLI;
@@ -106,7 +105,7 @@ final class Planning {
     private void advance(Planner planner) {
         if (!host.leadsControl()) {
             running = false;
-        } else if (planner.advance(SLICE_MICROS)) {
+        } else if (planner.advance(Planner.SLICE_MICROS)) {
             finish(planner.result());
         } else {
             host.loop().schedule(BETWEEN_SLICES, () -> advance(planner));

@@ -74,7 +74,7 @@ final class StatusReport {
         List<ServerState> servers = host.map().servers().stream()
                 .map(server -> new ServerState(server, false, true, 0))
                 .toList();
-        StatusReport report = new StatusReport(Controller.policy(host.config().settings()), servers, ranges);
+        StatusReport report = new StatusReport(host.config().settings().placement(), servers, ranges);
         report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
         List<String> holders = report.status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("control"))

@@ -1,6 +1,7 @@
 package dev.meander.server.config;
 
 import com.google.common.primitives.Longs;
+import dev.meander.placement.Policy;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -36,5 +37,18 @@ public final class Settings {
     /** For the settings that are milliseconds. */
     public long nanos(Setting setting) {
         return get(setting) * 1_000_000;
+    }
+
+    public Policy placement() {
+        return new Policy(
+                get(Setting.RANGE_MAX_ITEMS),
+                get(Setting.RANGE_MAX_BYTES),
+                (double) get(Setting.RANGE_HOT_WRITES),
+                get(Setting.RANGE_HOT_READ_MS) * 1000.0,
+                (int) get(Setting.REPLICAS_MIN),
+                get(Setting.BUSY_MS) * 1000.0,
+                get(Setting.REPAIR_MS),
+                get(Setting.ZONE_REPAIR_MS),
+                get(Setting.MERGE_MS));
     }
 }

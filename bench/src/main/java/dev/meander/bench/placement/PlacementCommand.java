@@ -1,0 +1,194 @@
+package dev.meander.bench.placement;
+
+import dev.meander.geo.Span;
+import dev.meander.placement.Forecast;
+import dev.meander.placement.ModelCluster;
+import dev.meander.placement.Planner;
+import dev.meander.placement.Policy;
+import dev.meander.server.config.Settings;
+import dev.meander.wire.RangeLoad;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the shipped planner on a model and counts the servers that searches need. */
+@Command(
+        name = "placement",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Runs the planner on a model of a large cluster, and counts the servers that searches touch.")
+public final class PlacementCommand implements Callable<Integer> {
+    private static final int[] RADII = {200, 1000, 5000, 20_000};
+    private static final int POINTS_PER_RANGE = 300;
+    private static final int SEARCHES = 5000;
+    private static final int TRAFFIC_SAMPLE = 400_000;
+    /** Half of what one core can carry. */
+    private static final double READ_MICROS_PER_SERVER = 300_000;
+
+    private static final int MAX_ROUNDS = 5000;
+
+    /** Servers touched by searches of one radius. */
+    record Reach(int radiusM, double mean, int p99) {}
+
+    /** {@code fullest} and {@code busiest} are against the mean server; {@code copied} against all stored copies. */
+    record Row(String placement, List<Reach> servers, double fullest, double busiest, double copied) {}
+
+    record Result(int ranges, List<Row> rows, double roundMs, double longestSliceMs) {}
+
+    @Option(names = "--world", description = "GLOBAL has 600 cities, NATIONAL 30.")
+    private Population.World world = Population.World.GLOBAL;
+
+    @Option(names = "--items", description = "Items in the model.")
+    private long items = 2_000_000_000;
+
+    @Option(names = "--servers", description = "Servers, in three zones.")
+    private int servers = 400;
+
+    @Option(names = "--grow", description = "Let the data grow from one range, with no layout in advance.")
+    private boolean grow;
+
+    @Option(names = "--seed", description = "For the items and the searches.")
+    private long seed = 1;
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    private boolean json;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    private final Policy policy = new Settings(Map.of()).placement();
+
+    @Override
+    public Integer call() throws IOException {
+        if (servers < 3 || servers > 5000 || items < 1_000_000 || items > 10_000_000_000L) {
+            throw new ParameterException(
+                    spec.commandLine(), "--servers must be 3 to 5,000, and --items 1 million to 10 billion");
+        }
+        Population population =
+                new Population(world, (int) Math.max(100_000, items / policy.maxItems() * POINTS_PER_RANGE), seed);
+        ModelCluster cluster = load(population);
+        List<Row> rows = new ArrayList<>();
+        rows.add(measure("scattered", Arrangement.scattered(cluster, seed), population, cluster.itemsCopied()));
+        rows.add(measure("contiguous", Arrangement.contiguous(cluster), population, cluster.itemsCopied()));
+        rows.add(measure("staggered", Arrangement.planned(cluster), population, 0));
+        addServers(cluster, servers + Math.ceilDiv(servers, 10));
+        long copied = cluster.itemsCopied();
+        settle(cluster, "more servers");
+        rows.add(measure("10% more servers", Arrangement.planned(cluster), population, copied));
+        print(timed(cluster, rows));
+        return 0;
+    }
+
+    private ModelCluster load(Population population) {
+        ModelCluster cluster = new ModelCluster(policy, population.cells, "z0");
+        addServers(cluster, servers);
+        SplittableRandom random = new SplittableRandom(seed);
+        if (grow) {
+            for (long held = policy.maxItems(); held < items; held += held / 4) {
+                cluster.setItems(held);
+                settle(cluster, held + " items");
+            }
+        } else {
+            long[] sample = random.ints(Math.min(200_000, items / 2000), 0, population.cells.length)
+                    .mapToLong(index -> population.cells[index])
+                    .toArray();
+            cluster.setForecast(new Forecast(sample, items, 0, policy));
+            settle(cluster, "layout");
+            cluster.setForecast(null);
+        }
+        cluster.setItems(items);
+        long[] centres = LongStream.range(0, TRAFFIC_SAMPLE)
+                .map(i -> population.search(0, random).cell())
+                .sorted()
+                .toArray();
+        cluster.setTraffic(span -> RangeLoad.newBuilder()
+                .setReadMicros(
+                        (float) (READ_MICROS_PER_SERVER * servers * Forecast.count(centres, span) / centres.length))
+                .build());
+        settle(cluster, "traffic");
+        // Long enough for the last small neighbours to merge, so that this is not charged to what comes next.
+        LongStream.rangeClosed(0, policy.mergeMillis() / 1000).forEach(second -> cluster.round());
+        settle(cluster, "merges");
+        return cluster;
+    }
+
+    private static void addServers(ModelCluster cluster, int total) {
+        IntStream.range(cluster.servers().size(), total).forEach(index -> cluster.addServer("z" + index % 3));
+    }
+
+    private void settle(ModelCluster cluster, String step) {
+        int rounds = cluster.settle(MAX_ROUNDS);
+        spec.commandLine().getErr().println(step + ": settled in " + rounds + " rounds");
+    }
+
+    private Row measure(String name, Arrangement arrangement, Population population, long copiedBefore) {
+        ModelCluster cluster = arrangement.cluster();
+        SplittableRandom random = new SplittableRandom(~seed);
+        List<Reach> reaches = new ArrayList<>();
+        for (int radius : RADII) {
+            int[] counts =
+                    IntStream.range(0, SEARCHES)
+                            .mapToObj(i -> population.search(radius, random))
+                            .toList()
+                            .parallelStream()
+                            .mapToInt(circle -> arrangement.servers(Arrangement.touched(cluster, circle)))
+                            .sorted()
+                            .toArray();
+            reaches.add(new Reach(radius, Arrays.stream(counts).average().orElseThrow(), counts[SEARCHES * 99 / 100]));
+        }
+        return new Row(
+                name,
+                reaches,
+                arrangement.peak(range -> (double) cluster.load(range).getItems()),
+                arrangement.peak(range -> cluster.load(range).getReadMicros()),
+                (cluster.itemsCopied() - copiedBefore) / (3.0 * items));
+    }
+
+    private static Result timed(ModelCluster cluster, List<Row> rows) {
+        Planner planner = cluster.nextRound();
+        long start = System.nanoTime();
+        long longest = 0;
+        for (boolean done = false; !done; ) {
+            long sliceStart = System.nanoTime();
+            done = planner.advance(Planner.SLICE_MICROS);
+            longest = Math.max(longest, System.nanoTime() - sliceStart);
+        }
+        return new Result(cluster.ranges(Span.ALL).size(), rows, (System.nanoTime() - start) / 1e6, longest / 1e6);
+    }
+
+    private void print(Result result) {
+        PrintWriter out = spec.commandLine().getOut();
+        if (json) {
+            out.println(JsonMapper.builder()
+                    .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                    .build()
+                    .writeValueAsString(result));
+            return;
+        }
+        out.println("| Servers touched, mean / p99 | 200 m | 1 km | 5 km | 20 km | Fullest | Busiest | Copied |");
+        out.println("|---|---|---|---|---|---|---|---|");
+        for (Row row : result.rows) {
+            out.print("| " + row.placement);
+            row.servers.forEach(reach -> out.printf(" | %.2f / %d", reach.mean, reach.p99));
+            out.printf(" | %.2f | %.2f | %.1f%% |%n", row.fullest, row.busiest, 100 * row.copied);
+        }
+        out.printf(
+                "%n%,d ranges. One round of planning takes %.0f ms, in slices of at most %.1f ms.%n",
+                result.ranges, result.roundMs, result.longestSliceMs);
+    }
+}

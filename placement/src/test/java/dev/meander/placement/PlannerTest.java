@@ -1,0 +1,337 @@
+package dev.meander.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Circle;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.ModelCluster.Range;
+import dev.meander.wire.RangeLoad;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+    private static final Policy POLICY = policy(3);
+    private static final long ITEMS = 12_000_000;
+    private static final int ROUNDS = 300;
+    private static final double[][] CITIES = {{48.86, 2.35}, {40.76, -73.99}, {0, 45}, {35.69, 139.69}};
+    private static final long[] CELLS = cells();
+
+    private static Policy policy(int minReplicas) {
+        return new Policy(100_000, 64 << 20, 4000, 300_000, minReplicas, 50_000, 30_000, 1_800_000, 20_000);
+    }
+
+    /** The third city lies on the edge between two cube faces. */
+    private static long[] cells() {
+        SplittableRandom random = new SplittableRandom(1);
+        return LongStream.range(0, 60_000)
+                .map(i -> {
+                    double[] city = CITIES[(int) (i % CITIES.length)];
+                    return Geo.cell(city[0] + random.nextGaussian() * 0.04, city[1] + random.nextGaussian() * 0.04);
+                })
+                .sorted()
+                .toArray();
+    }
+
+    /** One letter a server, naming its zone; a dash for none. */
+    private static ModelCluster started(Policy policy, String zones) {
+        List<String> names = zones.chars()
+                .mapToObj(zone -> zone == '-' ? "" : Character.toString(zone))
+                .toList();
+        ModelCluster cluster = new ModelCluster(policy, CELLS, names.getFirst());
+        names.stream().skip(1).forEach(cluster::addServer);
+        cluster.settle(ROUNDS);
+        return cluster;
+    }
+
+    private static ModelCluster grown(String zones) {
+        ModelCluster cluster = started(POLICY, zones);
+        for (long items = ITEMS / 16; items <= ITEMS; items *= 2) {
+            cluster.setItems(items);
+            cluster.settle(ROUNDS);
+        }
+        rest(cluster);
+        return cluster;
+    }
+
+    private static void rest(ModelCluster cluster) {
+        for (int second = 0; second < 25; second++) {
+            cluster.round();
+        }
+        cluster.settle(ROUNDS);
+    }
+
+    private static Map<Long, Double> sums(ModelCluster cluster, Span span, ToDoubleFunction<Range> measure) {
+        Map<Long, Double> sums = new HashMap<>();
+        cluster.ranges(span)
+                .forEach(range ->
+                        range.nodes().forEach(node -> sums.merge(node, measure.applyAsDouble(range), Double::sum)));
+        return sums;
+    }
+
+    private static Map<Long, Double> items(ModelCluster cluster) {
+        return sums(cluster, Span.GROUND, range -> (double) cluster.load(range).getItems());
+    }
+
+    private static double peak(Map<Long, Double> sums, int servers) {
+        return Collections.max(sums.values())
+                * servers
+                / sums.values().stream().mapToDouble(sum -> sum).sum();
+    }
+
+    private static Set<Long> holders(ModelCluster cluster) {
+        return sums(cluster, Span.ALL, range -> 1).keySet();
+    }
+
+    private static long zonesOf(String zones, Range range) {
+        return range.nodes().stream()
+                .map(node -> zones.charAt(node.intValue() - 1))
+                .distinct()
+                .count();
+    }
+
+    private static void silence(ModelCluster cluster, long millis, long... nodes) {
+        for (long node : nodes) {
+            cluster.changeServer(node, state -> new ServerState(state.server(), millis == 0, true, millis));
+        }
+    }
+
+    private static void list(ModelCluster cluster, long node, Server.State listed) {
+        cluster.changeServer(
+                node,
+                state -> new ServerState(
+                        state.server().toBuilder().setState(listed).build(), listed != Server.State.GONE, true, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abc", "aaabbbccc", "abcabcabcabc", "aaaaabbc", "abcd", "abcdabcd", "aabb", "aaaaab"})
+    void everyRangeGetsThreeServersInAsManyZonesAsThereAre(String zones) {
+        ModelCluster cluster = grown(zones);
+        long wanted = Math.min(3, zones.chars().distinct().count());
+        assertThat(cluster.ranges(Span.ALL)).allSatisfy(range -> {
+            assertThat(range.nodes()).hasSize(3).doesNotHaveDuplicates();
+            assertThat(zonesOf(zones, range)).isEqualTo(wanted);
+        });
+        assertThat(items(cluster)).hasSize(zones.length());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabcabcabc", "-------", "aaaaaa", "abcdabcd", "aaabbb"})
+    void itemsAndHomeLeadersAreSpreadEvenly(String zones) {
+        ModelCluster cluster = grown(zones);
+        assertThat(peak(items(cluster), zones.length())).isLessThan(1.2);
+        Map<Long, Double> led = new HashMap<>();
+        cluster.ranges(Span.HOMES).forEach(home -> led.merge(home.leader(), Splits.width(home.span()), Double::sum));
+        assertThat(peak(led, zones.length())).isLessThan(1.4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-", "--", "ab"})
+    void oneOrTwoServersHoldEverything(String zones) {
+        ModelCluster cluster = started(policy(1), zones);
+        cluster.setItems(ITEMS);
+        cluster.settle(ROUNDS);
+        assertThat(cluster.ranges(Span.ALL)).allMatch(range -> range.nodes().size() == zones.length());
+    }
+
+    @Test
+    void aSearchOfAKilometreNearlyAlwaysFindsOneServerWithAllOfIt() {
+        ModelCluster cluster = grown("abc".repeat(10));
+        SplittableRandom random = new SplittableRandom(2);
+        int alone = 0;
+        for (int i = 0; i < 1000; i++) {
+            double[] city = CITIES[i % CITIES.length];
+            Circle circle =
+                    new Circle(city[0] + random.nextGaussian() * 0.04, city[1] + random.nextGaussian() * 0.04, 1000);
+            Set<Long> common = new HashSet<>(holders(cluster));
+            cluster.ranges(Span.GROUND).stream()
+                    .filter(range -> circle.meets(range.span()))
+                    .forEach(range -> common.retainAll(range.nodes()));
+            alone += common.isEmpty() ? 0 : 1;
+        }
+        assertThat(alone).isGreaterThan(900);
+    }
+
+    @Test
+    void aSilentServerIsReplacedOnlyAfterTheWaitAndWithinItsZone() {
+        String zones = "abcabcabc";
+        ModelCluster cluster = grown(zones);
+        long copied = cluster.itemsCopied();
+        silence(cluster, 10_000, 1);
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+
+        silence(cluster, 31_000, 1);
+        List<Plan.Addressed> first = cluster.round().orders();
+        assertThat(holders(cluster)).as("copying is rationed").contains(1L);
+        assertThat(first).anyMatch(order -> order.order().getMove().getRemove() == 1);
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(1L);
+        assertThat(cluster.ranges(Span.ALL)).allMatch(range -> zonesOf(zones, range) == 3);
+    }
+
+    @Test
+    void aZoneThatIsOutIsWaitedForAndGetsItsCopyBack() {
+        String zones = "abcabcabc";
+        ModelCluster cluster = grown(zones);
+        long copied = cluster.itemsCopied();
+        silence(cluster, 600_000, 1, 4, 7);
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+
+        silence(cluster, 2_000_000, 1, 4, 7);
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(1L, 4L, 7L);
+
+        silence(cluster, 0, 1, 4, 7);
+        cluster.settle(ROUNDS);
+        assertThat(cluster.ranges(Span.ALL)).allMatch(range -> zonesOf(zones, range) == 3);
+    }
+
+    @Test
+    void aDiskThatIsGoneIsReplacedAtOnceByItsSuccessor() {
+        ModelCluster cluster = grown("abc");
+        list(cluster, 2, Server.State.GONE);
+        cluster.addServer("b");
+        cluster.settle(ROUNDS);
+        assertThat(cluster.ranges(Span.ALL))
+                .allSatisfy(range -> assertThat(range.nodes()).containsExactlyInAnyOrder(1L, 3L, 4L));
+    }
+
+    @Test
+    void aDrainEmptiesTheServerAndMovesLittleElse() {
+        ModelCluster cluster = grown("abc".repeat(4));
+        double held = items(cluster).get(5L);
+        long copied = cluster.itemsCopied();
+        list(cluster, 5, Server.State.DRAINING);
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(5L);
+        assertThat((double) (cluster.itemsCopied() - copied)).isLessThan(1.7 * held);
+    }
+
+    @Test
+    void aFullServerIsGivenNothing() {
+        ModelCluster cluster = grown("abcabc");
+        long added = cluster.addServer("a");
+        cluster.changeServer(added, state -> new ServerState(state.server(), true, false, 0));
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(added);
+    }
+
+    @Test
+    void tenPercentMoreServersMoveUnderEighteenPercent() {
+        ModelCluster cluster = grown("abc".repeat(10));
+        long copied = cluster.itemsCopied();
+        List.of("a", "b", "c").forEach(cluster::addServer);
+        cluster.settle(ROUNDS);
+        assertThat(items(cluster)).hasSize(33);
+        assertThat(peak(items(cluster), 33)).isLessThan(1.2);
+        assertThat((cluster.itemsCopied() - copied) / (3.0 * ITEMS)).isLessThan(0.18);
+    }
+
+    @Test
+    void anImportThatWasLaidOutHardlyMoves() {
+        ModelCluster cluster = started(POLICY, "abc".repeat(4));
+        cluster.setForecast(new Forecast(CELLS, ITEMS, 0, POLICY));
+        cluster.settle(ROUNDS);
+        int ranges = cluster.ranges(Span.ALL).size();
+        rest(cluster);
+        cluster.setItems(ITEMS);
+        cluster.settle(ROUNDS);
+        assertThat(cluster.ranges(Span.ALL)).hasSize(ranges);
+        assertThat(peak(items(cluster), 12)).isLessThan(1.2);
+        assertThat(cluster.itemsCopied()).isLessThan(ITEMS / 50);
+    }
+
+    @Test
+    void aPileInTheSampleGetsARangeThatEndsAfterIt() {
+        long[] sample = Arrays.copyOf(CELLS, 2 * CELLS.length);
+        Arrays.fill(sample, CELLS.length, sample.length, CELLS[100]);
+        long[] cuts = new Forecast(sample, ITEMS, 0, POLICY).cutsInside(Span.GROUND, Integer.MAX_VALUE);
+        assertThat(cuts).isSorted().doesNotHaveDuplicates().contains(CELLS[100] + 1);
+    }
+
+    @Test
+    void aSurgeSpreadsOverAFewServersAndLeavesNoLitter() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        long[] crowd = Arrays.copyOfRange(CELLS, 7000, 7100);
+        cluster.setTraffic(span -> traffic(span, crowd, 0));
+        rest(cluster);
+        int ranges = cluster.ranges(Span.GROUND).size();
+        long copied = cluster.itemsCopied();
+
+        cluster.setTraffic(span -> traffic(span, crowd, 0.3));
+        rest(cluster);
+        assertThat(peak(sums(cluster, Span.GROUND, range -> Policy.replicaWork(cluster.load(range))), 24))
+                .isLessThan(1.8);
+        Span stadium = new Span(new Key(crowd[0], 0), new Key(crowd[crowd.length - 1], 0));
+        assertThat(sums(cluster, stadium, range -> 1).size()).isBetween(6, 15);
+        assertThat(cluster.itemsCopied() - copied).as("cold ground stays").isLessThan(ITEMS / 4);
+
+        cluster.setTraffic(span -> traffic(span, crowd, 0));
+        rest(cluster);
+        assertThat(cluster.ranges(Span.GROUND).size()).isLessThanOrEqualTo(ranges + 1);
+    }
+
+    private static RangeLoad traffic(Span span, long[] crowd, double surge) {
+        double share = (1 - surge) * Forecast.count(CELLS, span) / CELLS.length
+                + surge * Forecast.count(crowd, span) / crowd.length;
+        return span.overlaps(Span.GROUND)
+                ? RangeLoad.newBuilder()
+                        .setWrites((float) (share * 30_000))
+                        .setReadMicros((float) (share * 5e6))
+                        .build()
+                : RangeLoad.getDefaultInstance();
+    }
+
+    @Test
+    void noisyButSteadyTrafficMovesNothing() {
+        ModelCluster cluster = grown("abc".repeat(4));
+        SplittableRandom noise = new SplittableRandom(3);
+        List<Plan.Addressed> late = new ArrayList<>();
+        for (int second = 0; second < 300; second++) {
+            cluster.setTraffic(span -> {
+                RangeLoad load = traffic(span, CELLS, 0);
+                return load.toBuilder()
+                        .setReadMicros((float) (load.getReadMicros() * noise.nextDouble(0.7, 1.3)))
+                        .setWrites((float) (load.getWrites() * noise.nextDouble(0.7, 1.3)))
+                        .build();
+            });
+            List<Plan.Addressed> orders = cluster.round().orders();
+            late.addAll(second < 100 ? List.of() : orders);
+        }
+        assertThat(late).isEmpty();
+    }
+
+    @Test
+    void slicingARoundDoesNotChangeItsPlan() {
+        ModelCluster cluster = grown("abc".repeat(4));
+        cluster.addServer("a");
+        Planner whole = cluster.nextRound();
+        whole.advance(Double.POSITIVE_INFINITY);
+        Planner sliced = cluster.nextRound();
+        int slices = 1;
+        while (!sliced.advance(1)) {
+            slices++;
+        }
+        assertThat(slices).isGreaterThan(100);
+        assertThat(sliced.result().orders())
+                .isNotEmpty()
+                .isEqualTo(whole.result().orders());
+    }
+}
