@@ -43,6 +43,7 @@ public record Bench(
         Supplier<List<ProcessHandle>> servers,
         ObjIntConsumer<Tally> onSecond) {
     private static final long SECOND = 1_000_000_000;
+    private static final long STRAGGLER_MILLIS = 300;
 
     /** A finished run. */
     public record Run(Workload workload, Result result, History history) {
@@ -57,6 +58,10 @@ public record Bench(
 
     /** The warm-up begins at {@code start}, or at once if that is null. */
     public Run run(Workload workload, @Nullable Instant start) throws InterruptedException {
+        return run(workload, start, ClusterWatch.NONE);
+    }
+
+    Run run(Workload workload, @Nullable Instant start, ClusterWatch watch) throws InterruptedException {
         int seconds = (int) Math.ceilDiv(workload.durationNanos(), SECOND);
         Sampler sampler = new Sampler(workload, checksPerSecond);
         List<Lane> lanes = new ArrayList<>();
@@ -64,7 +69,7 @@ public record Bench(
         for (MeanderClient client : clients) {
             Futures.getUnchecked(client.async().ready());
             operations.add(workload.operations(lanes.size(), clients.size()));
-            lanes.add(new Lane(client.async(), timeout, sampler, seconds));
+            lanes.add(new Lane(client.async(), timeout, sampler, watch, seconds));
         }
         // What loading or an earlier run left on the heap would otherwise be collected in this run's time.
         System.gc();
@@ -84,7 +89,7 @@ public record Bench(
                     return null;
                 }));
             }
-            timeline = watch(lanes, driving, origin, seconds);
+            timeline = follow(lanes, driving, watch, origin, seconds);
             driving.forEach(Futures::getUnchecked);
         } finally {
             threads.shutdownNow();
@@ -95,8 +100,8 @@ public record Bench(
         return judge(workload, lanes, sampler.finish(), timeline);
     }
 
-    /** Returns each second's CPU time. */
-    private List<Tally> watch(List<Lane> lanes, List<Future<?>> driving, long origin, int seconds)
+    /** Returns each second's CPU time and gauges. */
+    private List<Tally> follow(List<Lane> lanes, List<Future<?>> driving, ClusterWatch watch, long origin, int seconds)
             throws InterruptedException {
         CpuMeter ownCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
         CpuMeter serverCpu = new CpuMeter(servers);
@@ -104,12 +109,13 @@ public record Bench(
         for (int second = -1; second < seconds; second++) {
             TimeUnit.NANOSECONDS.sleep(origin + (second + 1) * SECOND - System.nanoTime());
             driving.stream().filter(Future::isDone).forEach(Futures::getUnchecked);
-            Tally cpu = new Tally();
-            cpu.add(Count.CLIENT_CPU_MICROS, ownCpu.microsSinceLastCall());
-            cpu.add(Count.SERVER_CPU_MICROS, serverCpu.microsSinceLastCall());
+            Tally readings = new Tally();
+            readings.add(Count.CLIENT_CPU_MICROS, ownCpu.microsSinceLastCall());
+            readings.add(Count.SERVER_CPU_MICROS, serverCpu.microsSinceLastCall());
+            watch.gauges().accept(readings);
             if (second >= 0) {
-                timeline.add(cpu);
-                Thread.sleep(300);
+                timeline.add(readings);
+                Thread.sleep(STRAGGLER_MILLIS);
                 onSecond.accept(sum(lanes, second), second);
             }
         }

@@ -15,6 +15,7 @@ import dev.meander.bench.traffic.Stadium;
 import dev.meander.bench.world.Shard;
 import dev.meander.bench.world.Stock;
 import dev.meander.bench.world.World;
+import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,6 +89,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--timeline", description = "Print each second's figures too.")
     private boolean timeline;
 
+    @Option(names = "--watch", paramLabel = "SERVER", description = "Also time the queries on this server's ground.")
+    private @Nullable String watched;
+
     @Mixin
     private Output output = new Output();
 
@@ -111,7 +115,7 @@ public final class BenchCommand implements Callable<Integer> {
                     checksPerSecond,
                     target::servers,
                     (tally, second) -> output.progress(Figures.line(Figures.of(second, tally))));
-            return file != null ? report(bench.run(file, start()).result(), Map.of()) : generate(bench);
+            return file != null ? report(bench.run(file, start(), watch(bench)).result(), Map.of()) : generate(bench);
         }
     }
 
@@ -158,7 +162,7 @@ public final class BenchCommand implements Callable<Integer> {
         stock.beginChanges();
         output.progress("Running at %,.0f operations a second, after %.0f s of warm-up"
                 .formatted(pace.firstRate(), pace.warmUpSeconds()));
-        Bench.Run run = bench.run(new Generated(world, mix, stadium, pace, target.shard()), start());
+        Bench.Run run = bench.run(new Generated(world, mix, stadium, pace, target.shard()), start(), watch(bench));
         try {
             if (!noUndo) {
                 output.progress("Undoing the run's writes");
@@ -193,6 +197,13 @@ public final class BenchCommand implements Callable<Integer> {
                         List.of("errors", "wrong", "query_p99_ms", "write_p99_ms", "send_lag_p99_ms", "server_cores"));
         figures.putAll(all);
         return figures;
+    }
+
+    private ClusterWatch watch(Bench bench) {
+        MeanderClient client = bench.clients().getFirst();
+        ClusterWatch watch =
+                watched == null ? ClusterWatch.NONE : ClusterWatch.NONE.withGroundOf(watched, client.status());
+        return (timeline || save != null) && target.shard().index() == 0 ? watch.withGauges(client) : watch;
     }
 
     private Pace pace(double firstRate) {

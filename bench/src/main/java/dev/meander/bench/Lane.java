@@ -36,13 +36,15 @@ final class Lane {
     private final AsyncClient client;
     private final Duration timeout;
     private final Sampler sampler;
+    private final ClusterWatch watch;
     private final Tally[] seconds;
     private final Tally warmUp = new Tally();
     private final Set<String> errors = new LinkedHashSet<>();
     private final Semaphore answered = new Semaphore(0);
     private long origin;
 
-    Lane(AsyncClient client, Duration timeout, Sampler sampler, int secondCount) {
+    Lane(AsyncClient client, Duration timeout, Sampler sampler, ClusterWatch watch, int secondCount) {
+        this.watch = watch;
         this.client = client;
         this.timeout = timeout;
         this.sampler = sampler;
@@ -118,6 +120,9 @@ final class Lane {
         tally.record(query.limit() > 0 ? Spread.NEAREST : Spread.RADIUS, micros);
         if (query.atStadium()) {
             tally.record(Spread.STADIUM, micros);
+        }
+        if (watch.isWatched().test(query.centre())) {
+            tally.record(Spread.WATCHED, micros);
         }
         if (answer == null) {
             tally.add(Count.FAILED_QUERIES, 1);

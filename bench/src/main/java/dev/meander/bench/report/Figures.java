@@ -30,7 +30,10 @@ public final class Figures {
             figures.put(name(spread) + "_p999_ms", total.millis(spread, 99.9));
             figures.put(name(spread) + "_max_ms", total.millis(spread, 100));
         }
-        putTails(total, figures, Spread.NEAREST, Spread.RADIUS, Spread.STADIUM, Spread.SEND_LAG);
+        putTails(total, figures, Spread.NEAREST, Spread.RADIUS, Spread.STADIUM, Spread.WATCHED, Spread.SEND_LAG);
+        if (total.spread(Spread.WATCHED).getTotalCount() > 0) {
+            figures.put("watched_p999_ms", total.millis(Spread.WATCHED, 99.9));
+        }
         figures.put("servers_mean", round(total.spread(Spread.SERVERS).getMean()));
         figures.put("servers_p99", total.spread(Spread.SERVERS).getValueAtPercentile(99));
         figures.put("client_cpu_us_per_op", ratio(total.count(Count.CLIENT_CPU_MICROS), total.operations()));
@@ -58,7 +61,11 @@ public final class Figures {
         putCounts(tally, figures, Count.QUERIES, Count.WRITES);
         figures.put("errors", tally.errors());
         figures.put("query_p50_ms", tally.millis(Spread.QUERY, 50));
-        putTails(tally, figures, Spread.QUERY, Spread.WRITE, Spread.STADIUM);
+        putTails(tally, figures, Spread.QUERY, Spread.WRITE, Spread.STADIUM, Spread.WATCHED);
+        if (tally.count(Count.RANGES) > 0) {
+            putCounts(tally, figures, Count.RANGES, Count.SPLITS, Count.MERGES, Count.MOVES);
+            putCounts(tally, figures, Count.BUSIEST_PERCENT, Count.FULLEST_PERCENT);
+        }
         return figures;
     }
 

@@ -21,7 +21,14 @@ public final class Tally {
         CHECKED,
         WRONG,
         CLIENT_CPU_MICROS,
-        SERVER_CPU_MICROS
+        SERVER_CPU_MICROS,
+        // The rest describe the cluster in one second. One shard reads them, and their sum over time means nothing.
+        RANGES,
+        SPLITS,
+        MERGES,
+        MOVES,
+        BUSIEST_PERCENT,
+        FULLEST_PERCENT
     }
 
     /** Things that have percentiles. Times are in microseconds. */
@@ -30,6 +37,8 @@ public final class Tally {
         NEAREST,
         RADIUS,
         STADIUM,
+        /** Queries centred on ground that the watched server holds. */
+        WATCHED,
         WRITE,
         /** How late the bench itself sent an operation. */
         SEND_LAG,

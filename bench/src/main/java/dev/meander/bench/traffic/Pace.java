@@ -20,6 +20,10 @@ public record Pace(double firstRate, double lastRate, double warmUpSeconds, doub
     }
 
     double rateAt(double second) {
-        return firstRate + (lastRate - firstRate) * Math.max(0, second) / seconds;
+        if (second < 0) {
+            // From a tenth, over half of the warm-up: code that is not yet compiled would start with a backlog.
+            return firstRate * Math.min(1, 0.1 + 1.8 * (1 + second / warmUpSeconds));
+        }
+        return firstRate + (lastRate - firstRate) * second / seconds;
     }
 }
