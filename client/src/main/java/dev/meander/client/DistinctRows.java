@@ -4,6 +4,7 @@ import dev.meander.geo.Area;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +35,14 @@ abstract class DistinctRows implements Results {
         }
         List<Chunk> fresh = new ArrayList<>(chunks.size());
         for (Chunk chunk : chunks) {
-            cutAroundRepeats(chunk, seen, fresh);
+            cutAround(seen.addAll(chunk), chunk, fresh);
         }
         deliver(fresh);
     }
 
     @Override
     public final boolean has(ItemName name) {
-        byte[] bytes = name.bytes();
-        return seen != null
-                && seen.contains(seen.salt(name.layer()), bytes, name.idOffset(), bytes.length - name.idOffset());
+        return seen != null && seen.contains(name);
     }
 
     @Override
@@ -51,20 +50,22 @@ abstract class DistinctRows implements Results {
         return area;
     }
 
-    private static void cutAroundRepeats(Chunk chunk, SeenNames seen, List<Chunk> into) {
-        long salt = seen.salt(chunk.layer);
+    private static void cutAround(BitSet repeats, Chunk chunk, List<Chunk> into) {
+        if (repeats.isEmpty()) {
+            into.add(chunk);
+            return;
+        }
         byte[] rows = chunk.rows;
         int start = chunk.start;
         int count = 0;
-        for (int at = start, next; at < chunk.end; at = next) {
-            next = at + Rows.size(rows, at);
-            if (seen.add(salt, rows, at + Rows.HEADER_BYTES, Rows.idBytes(rows, at))) {
+        for (int i = 0, at = start; i < chunk.count; i++, at += Rows.size(rows, at)) {
+            if (!repeats.get(i)) {
                 count++;
             } else {
                 if (count > 0) {
                     into.add(new Chunk(chunk.layer, rows, start, at, count));
                 }
-                start = next;
+                start = at + Rows.size(rows, at);
                 count = 0;
             }
         }

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The items behind all fake servers, searched by brute force. Every change is complete at once. */
 final class FakeStore {
@@ -195,6 +196,20 @@ final class FakeStore {
             }
         });
         return reply;
+    }
+
+    /** Rows whose ids are numbered {@code from} on. */
+    static Chunk numbered(String layer, int from, int count) {
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        addRows(
+                reply,
+                IntStream.range(from, from + count)
+                        .mapToObj(i -> WireItem.newBuilder()
+                                .setName(name(layer, "checkin-" + i).toWire())
+                                .build())
+                        .toList(),
+                false);
+        return Chunk.of(reply.getLayers(0));
     }
 
     static void addRows(QueryReply.Builder reply, List<WireItem> items, boolean values) {

@@ -59,7 +59,7 @@ final class LogicBenchmark implements Network {
                     i -> Search.circle(bench.lats[i], bench.lons[i], 127).layers("bikes"));
             bench.time(
                     "nearest 20",
-                    i -> Search.circle(bench.lats[i], bench.lons[i], 5000)
+                    i -> Search.circle(bench.lats[i], bench.lons[i], 300)
                             .layers("bikes")
                             .nearest(20));
         }
@@ -67,9 +67,8 @@ final class LogicBenchmark implements Network {
     }
 
     private void time(String what, IntFunction<Search> searches) {
-        replies.clear();
         long best = Long.MAX_VALUE;
-        for (int round = 0; round < 40; round++) {
+        for (int round = 0; round < 15; round++) {
             long start = System.nanoTime();
             for (int i = 0; i < 40 * PLACES; i++) {
                 Answer answer = cluster.loop.await(client.search(searches.apply(i % PLACES)));
@@ -84,13 +83,13 @@ final class LogicBenchmark implements Network {
 
     private static void timeDeduplication() {
         int names = 5_000_000;
-        List<byte[]> ids = IntStream.range(0, names)
-                .mapToObj(i -> FakeStore.name("a", "checkin-" + i).bytes())
+        List<Chunk> pages = IntStream.range(0, names / 1000)
+                .mapToObj(i -> FakeStore.numbered("a", 1000 * i, 1000))
                 .toList();
         for (int round = 0; round < 3; round++) {
             SeenNames seen = new SeenNames(1, 1500);
             long start = System.nanoTime();
-            ids.forEach(id -> seen.add(0, id, 0, id.length));
+            pages.forEach(seen::addAll);
             System.out.printf(
                     "deduplication %.0f ns and %.1f bytes a name%n",
                     (System.nanoTime() - start) / (double) names, seen.bytes() / (double) names);

@@ -3,12 +3,12 @@ package dev.meander.client;
 import static dev.meander.client.VirtualLoop.MS;
 import static dev.meander.wire.Message.BodyCase.FETCH;
 import static dev.meander.wire.Message.BodyCase.QUERY;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,22 +73,15 @@ class StreamTest {
     @Test
     void seenNamesAreExactAndTakeUnderSixteenBytesEach() {
         SeenNames seen = new SeenNames(1, 10);
-        int names = 1_000_000;
-        int fresh = 0;
-        int known = 0;
-        for (int i = 0; i < names; i++) {
-            byte[] id = ("id" + i / 2).getBytes(UTF_8);
-            long salt = seen.salt(i % 2 == 0 ? "a" : "b");
-            fresh += seen.add(salt, id, 0, id.length) ? 1 : 0;
-        }
-        for (int i = 0; i < names; i++) {
-            byte[] id = ("id" + i).getBytes(UTF_8);
-            known += seen.contains(seen.salt("b"), id, 0, id.length) ? 1 : 0;
-        }
+        int half = 400_000;
 
-        assertThat(fresh).isEqualTo(names);
-        assertThat(known).isEqualTo(names / 2);
-        assertThat(seen.bytes()).isLessThan(16L * names);
+        assertThat(seen.addAll(FakeStore.numbered("a", 0, half)).cardinality()).isZero();
+        assertThat(seen.addAll(FakeStore.numbered("b", 0, half)).cardinality()).isZero();
+        assertThat(seen.bytes()).isLessThan(16L * 2 * half);
+        assertThat(seen.addAll(FakeStore.numbered("b", half - 1000, 3000)).stream())
+                .containsExactlyElementsOf(IntStream.range(0, 1000).boxed().toList());
+        assertThat(seen.contains(FakeStore.name("b", "checkin-" + half))).isTrue();
+        assertThat(seen.contains(FakeStore.name("a", "checkin-" + half))).isFalse();
     }
 
     private <T> int drain(Pages<T> pages, ToIntFunction<T> size) {
