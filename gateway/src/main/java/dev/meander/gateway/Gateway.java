@@ -159,7 +159,8 @@ public final class Gateway implements AutoCloseable {
                     protocol.accept(lane.worker, channel);
                 }
             });
-            lane.runtime.eventLoop().register(channel);
+            // A channel that cannot be registered is closed.
+            var _ = lane.runtime.eventLoop().register(channel);
         }
     }
 }

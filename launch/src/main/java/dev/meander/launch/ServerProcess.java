@@ -127,7 +127,7 @@ public final class ServerProcess extends Daemon {
             throw new LaunchException(
                     "nobody can connect to " + listen + "; give this machine's address with --advertise");
         }
-        if (!init && others().isEmpty()) {
+        if (!init && join.isEmpty()) {
             throw new LaunchException("give --join with other servers of the cluster, or --init to found a new one");
         }
         join.forEach(Ports::requireAddress);

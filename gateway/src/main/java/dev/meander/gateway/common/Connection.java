@@ -98,7 +98,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             finish();
-        } else if (event instanceof IdleStateEvent && !mayIdle()) {
+        } else if (event instanceof IdleStateEvent && (surplus || !mayIdle())) {
             close();
         }
     }
@@ -163,7 +163,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     public final void close() {
         closing = true;
-        channel.close();
+        var _ = channel.close();
     }
 
     /** Throws if this connection is one too many. It is then closed, once it has been told. */

@@ -76,13 +76,10 @@ public final class Metrics {
         all.add(single("settled", "1 if no split, merge or move is running or wanted", status.getSettled() ? 1 : 0));
         all.add(single("problems", "Problems that status lists", status.getProblemsCount()));
         all.add(single("ranges", "Ranges of all kinds", status.getRangeCount()));
-        all.add(single(
-                "items",
-                "Items stored",
-                status.getRangesList().stream()
-                        .filter(range -> range.getKind().equals("ground"))
-                        .mapToLong(ClusterStatus.Range::getItems)
-                        .sum()));
+        all.add(single("items", "Items stored", (double) status.getRangesList().stream()
+                .filter(range -> range.getKind().equals("ground"))
+                .mapToLong(ClusterStatus.Range::getItems)
+                .sum()));
         all.add(total("splits", status.getSplits()));
         all.add(total("merges", status.getMerges()));
         all.add(total("moves", status.getMoves()));

@@ -1,5 +1,7 @@
 package dev.meander.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.client.Answer;
 import dev.meander.client.Cursor;
 import dev.meander.client.ErrorCode;
@@ -21,7 +23,9 @@ final class AnswerStream {
     /** What is encoded in one turn of the loop; about 100 microseconds of work. */
     private static final int PART_BYTES = 128 << 10;
     /** The pages that the client reads ahead, and the parts that wait for the socket. */
-    private static final int STREAM_BYTES = 2 << 20;
+    private static final int READ_AHEAD_BYTES = 4 << 20;
+    /** What an item of a sorted answer costs in memory beyond its id and value. */
+    private static final int ROW_BYTES = 64;
 
     private final Exchange exchange;
     private final Pages<Answer> pages;
@@ -73,7 +77,7 @@ final class AnswerStream {
             }
             if (!next.isDone()) {
                 unsent = scratch.take();
-                next.whenComplete((ignored, thrown) -> run());
+                var _ = next.whenComplete((_, _) -> run());
                 return;
             }
             Optional<Answer> arrived = next.join();
@@ -90,7 +94,7 @@ final class AnswerStream {
 
     private void sendPart() {
         if (!streaming) {
-            exchange.reserve(STREAM_BYTES);
+            exchange.reserve(READ_AHEAD_BYTES + bytesOf(requireNonNull(page)));
             streaming = true;
         }
         unsent = new byte[0];
@@ -101,6 +105,15 @@ final class AnswerStream {
         } else {
             exchange.onWake(this::run);
         }
+    }
+
+    /** A sorted answer is a single page of any size. */
+    private static long bytesOf(Answer page) {
+        long bytes = 0;
+        for (Cursor row = page.cursor(); row.next(); ) {
+            bytes += ROW_BYTES + row.idLength() + row.valueLength();
+        }
+        return bytes;
     }
 
     private void end() {

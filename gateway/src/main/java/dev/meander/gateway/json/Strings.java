@@ -13,7 +13,7 @@ import java.util.HexFormat;
 final class Strings {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x80 * EACH;
+    private static final long HIGH_BITS = EACH << 7;
     private static final int LONGEST_ESCAPE = 6;
 
     private Strings() {}

@@ -187,7 +187,7 @@ public final class WriteFields {
         try {
             if (name.equals("value")) {
                 // Throws at an unpaired surrogate, which getBytes would turn into '?'.
-                int unused = Utf8.encodedLength(text);
+                int _ = Utf8.encodedLength(text);
                 value = text.getBytes(UTF_8);
             } else {
                 value = Base64.getDecoder().decode(text);

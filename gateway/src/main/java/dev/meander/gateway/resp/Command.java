@@ -1,7 +1,6 @@
 package dev.meander.gateway.resp;
 
 import static dev.meander.gateway.common.Errors.invalid;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.meander.gateway.common.Errors;
 import java.util.Map;
@@ -89,13 +88,6 @@ record Command(
 
     private static Map.Entry<String, Command> local(
             String name, Kind kind, int min, int max, BiFunction<RespConnection, Arguments, Reply> handler) {
-        return Map.entry(
-                name,
-                new Command(
-                        kind,
-                        min,
-                        max,
-                        0,
-                        (connection, arguments) -> completedFuture(handler.apply(connection, arguments))));
+        return Map.entry(name, new Command(kind, min, max, 0, handler.andThen(CompletableFuture::completedFuture)));
     }
 }

@@ -33,8 +33,14 @@ final class GeoSearch {
     @SuppressWarnings("ArrayRecordComponent")
     private record Match(byte[] id, Point point, double meters) {}
 
+    /** Redis meets tied members in the order of its sorted set. */
+    private static final Comparator<Match> TIES = Comparator.<Match>comparingLong(match -> match.point.score())
+            .thenComparing(Match::id, Arrays::compareUnsigned);
+
     private static final Comparator<Match> NEAREST =
-            Comparator.comparingDouble(Match::meters).thenComparing(Match::id, Arrays::compareUnsigned);
+            Comparator.comparingDouble(Match::meters).thenComparing(TIES);
+    private static final Comparator<Match> FARTHEST =
+            Comparator.comparingDouble(Match::meters).reversed().thenComparing(TIES);
 
     private final RespConnection connection;
     private final GeoQuery query;
@@ -152,7 +158,7 @@ final class GeoSearch {
     }
 
     private Comparator<Match> order() {
-        return query.order == GeoQuery.Order.FARTHEST_FIRST ? NEAREST.reversed() : NEAREST;
+        return query.order == GeoQuery.Order.FARTHEST_FIRST ? FARTHEST : NEAREST;
     }
 
     private void trim(Comparator<Match> order) {

@@ -153,14 +153,20 @@ public final class RespConnection extends Connection {
         }
         // Read after the handler, since HELLO replies in the version that it chose.
         boolean version3 = resp3;
-        result.whenComplete((reply, thrown) -> {
-            MeanderException error = thrown == null ? null : Errors.of(thrown);
-            runningWeight -= weight;
-            release(arguments.heldBytes);
-            worker.metrics().record("resp", arguments.name, error == null ? null : error.code(), startNanos);
-            fill(slot, version3, error == null ? reply : failure(error));
-            advance();
-        });
+        result.handle((reply, thrown) -> {
+                    MeanderException error = thrown == null ? null : Errors.of(thrown);
+                    runningWeight -= weight;
+                    release(arguments.heldBytes);
+                    worker.metrics().record("resp", arguments.name, error == null ? null : error.code(), startNanos);
+                    fill(slot, version3, error == null ? reply : failure(error));
+                    advance();
+                    return null;
+                })
+                .exceptionally(thrown -> {
+                    worker.scratch().setSize(0);
+                    channel.pipeline().fireExceptionCaught(thrown);
+                    return null;
+                });
     }
 
     private Slot newSlot() {

@@ -1,0 +1,137 @@
+package dev.meander.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.logging.Level;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+
+/** The map, and another site's page, in headless Chromium. */
+@ExtendWith(Rig.Shared.class)
+class LiveMapTest {
+    private static final String MARKUP = "<img src=x onerror=document.title=1>";
+
+    private static ChromeDriver browser;
+
+    @BeforeAll
+    static void openBrowser() {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(Rig.program("chromium").toFile())
+                .addArguments("--headless", "--disable-gpu", "--no-first-run", "--window-size=1400,900")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        File driver = Rig.program("chromedriver").toFile();
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder().usingDriverExecutable(driver).build(), options);
+    }
+
+    @AfterAll
+    static void closeBrowser() {
+        if (browser != null) {
+            browser.quit();
+        }
+    }
+
+    @Test
+    void showsServersASearchAndASplit(Rig rig) {
+        rig.client.put(MARKUP, MARKUP, -30, 20, MARKUP.getBytes(UTF_8));
+        browser.get(rig.http.base() + "/#-30,20,7");
+        Rig.await("the status is shown", () -> text("#health").equals("3 of 3 servers up"));
+        assertThat(text("#nodes")).contains(rig.cluster.names());
+        assertThat(paintedTiles()).isPositive();
+        long groundTiles = paintedTiles();
+
+        browser.findElement(By.id("map")).click();
+        Rig.await("the answer is shown", () -> text("#summary").startsWith("1 item within"));
+        assertThat(text("#results")).contains(MARKUP + "/" + MARKUP + MARKUP);
+        assertThat(text("#asked")).matches("Asked \\d servers?(n\\d)+");
+        assertThat(paintedTiles()).as("the covering").isGreaterThan(groundTiles);
+        new Actions(browser)
+                .moveToElement(browser.findElement(By.id("map")), 1, 0)
+                .perform();
+        Rig.await("the item's tooltip is shown", () -> text(".leaflet-tooltip").contains(MARKUP));
+        assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+
+        rig.fill("crowd", 6000, -31, 19, 1);
+        Rig.await("the split is announced", () -> text("#events").contains("split"));
+        assertThat(browser.manage().logs().get("browser").getAll())
+                .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
+                .isEmpty();
+    }
+
+    @Test
+    void thePagesCurveIsTheServers(Rig rig) {
+        SplittableRandom random = new SplittableRandom(1);
+        List<List<Object>> points = Stream.generate(() -> {
+                    double lat = random.nextDouble(-90, 90);
+                    double lon = random.nextDouble(-180, 180);
+                    return List.<Object>of(lat, lon, new Key(Geo.cell(lat, lon), 7).toString());
+                })
+                .limit(2000)
+                .toList();
+        browser.get(rig.http.base() + "/map");
+        assertThat(browser.executeScript("""
+                const {positionOf, positionOfKey} = await import('/map/curve.js');
+                return arguments[0].filter(([lat, lng, key]) => positionOf({lat, lng}) === positionOfKey(key)).length;
+                """, points)).isEqualTo(2000L);
+    }
+
+    @Test
+    void anotherSitesPageCanNeitherReadNorWrite(Rig rig) throws IOException {
+        HttpServer site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        site.createContext("/", HttpHandlers.of(200, Headers.of("Content-Type", "text/html"), "<p>Another site"));
+        site.start();
+        try {
+            browser.get("http://localhost:" + site.getAddress().getPort());
+            Object outcomes = browser.executeScript("""
+                    const [http, resp] = arguments;
+                    const item = {layer: 'forged', id: 'a', lat: 1, lon: 2};
+                    const tries = await Promise.allSettled([
+                      fetch(http + '/v1/status'),
+                      fetch(http + '/v1/layers/forged/items/a', {method: 'PUT', body: JSON.stringify(item)}),
+                      fetch(http + '/v1/batch', {method: 'POST', mode: 'no-cors', body: JSON.stringify({writes: [item]})}),
+                      fetch(resp, {method: 'POST', mode: 'no-cors', body: '\\r\\nGEOADD forged 1 2 a\\r\\nQUIT\\r\\n'})]);
+                    return tries.map(each => each.value?.type ?? 'failed');
+                    """, rig.http.base(), "http://127.0.0.1:" + rig.respPort());
+            assertThat(outcomes).isEqualTo(List.of("failed", "failed", "opaque", "failed"));
+            assertThat(rig.client.get("forged", "a")).isEmpty();
+        } finally {
+            site.stop(0);
+            // Empties the log of these refusals.
+            browser.manage().logs().get("browser");
+        }
+    }
+
+    private static String text(String selector) {
+        return (String)
+                browser.executeScript("return document.querySelector(arguments[0])?.textContent ?? ''", selector);
+    }
+
+    private static long paintedTiles() {
+        return (Long) browser.executeScript("""
+                return [...document.querySelectorAll('canvas')]
+                  .filter(tile => tile.getContext('2d').getImageData(0, 0, 256, 256).data.some(Boolean)).length;""");
+    }
+}

@@ -1,0 +1,103 @@
+package dev.meander.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Answers far larger than the sockets' buffers. */
+class StreamingTest {
+    private static final int ITEMS = 20_000;
+    private static final String NEAR = "/v1/near?lat=50&lon=50&radius_m=1e6&layer=big";
+    private static final String REQUEST = "GET " + NEAR + " HTTP/1.1\r\n\r\n";
+    private static final String HELD = "meander_gateway_held_bytes";
+
+    private static Rig rig;
+
+    @BeforeAll
+    static void start() {
+        rig = new Rig(1, Map.of());
+        rig.fill("big", ITEMS, 50, 50, 1500);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        rig.close();
+    }
+
+    @Test
+    void aLargeAnswerIsWhole() throws IOException {
+        assertThat(Set.copyOf(rig.http.get(NEAR).ids())).hasSize(ITEMS);
+        assertThat(Set.copyOf(rig.http.get(NEAR + "&sort=distance").ids())).hasSize(ITEMS);
+        String unchunked = Http.raw(rig.http.port(), "GET " + NEAR + " HTTP/1.0\r\n\r\n");
+        assertThat(Http.JSON
+                        .readTree(unchunked.substring(unchunked.indexOf('{')))
+                        .get("items"))
+                .hasSize(ITEMS);
+    }
+
+    @Test
+    void callersThatDoNotReadCostBoundedMemoryAndSmallRequestsGoOn() throws IOException {
+        try (Gateway gateway = rig.gateway(Duration.ofSeconds(10), 16 << 20)) {
+            Http http = new Http(gateway);
+            List<Socket> stalled = new ArrayList<>();
+            List<String> statuses = new ArrayList<>();
+            for (int i = 0; i < 10; i++) {
+                stalled.add(Http.open(http.port(), REQUEST));
+                statuses.add(new String(stalled.getLast().getInputStream().readNBytes(12), UTF_8));
+            }
+            assertThat(statuses).containsOnly("HTTP/1.1 200", "HTTP/1.1 429");
+            assertThat(http.get(NEAR + "&limit=3").ids()).hasSize(3);
+            assertThat(http.metric(HELD)).isBetween(8e6, 17e6);
+
+            stalled.getFirst().shutdownOutput();
+            assertThat(new String(stalled.getFirst().getInputStream().readAllBytes(), UTF_8))
+                    .endsWith("\"count\":" + ITEMS + "}\r\n0\r\n\r\n");
+            for (Socket socket : stalled) {
+                socket.close();
+            }
+            Rig.await("vanished callers' memory is freed", () -> http.metric(HELD) == 0);
+        }
+    }
+
+    @Test
+    void aFailureMidwayCutsTheAnswerOff() throws Exception {
+        try (Gateway gateway = rig.gateway(Duration.ofSeconds(2), 64 << 20)) {
+            Http http = new Http(gateway);
+            HttpResponse<InputStream> chunked = http.client()
+                    .send(
+                            HttpRequest.newBuilder(URI.create(http.base() + NEAR))
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofInputStream());
+            assertThat(chunked.statusCode()).isEqualTo(200);
+            try (Socket plain = Http.open(http.port(), REQUEST.replace("1.1", "1.0"))) {
+                assertThat(plain.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .endsWith("200");
+
+                rig.cluster.killNode("n1");
+
+                assertThatThrownBy(chunked.body()::readAllBytes).isInstanceOf(IOException.class);
+                assertThatThrownBy(plain.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+                http.get(NEAR).isError(503, "unavailable", "");
+            } finally {
+                rig.cluster.start();
+            }
+        }
+    }
+}
