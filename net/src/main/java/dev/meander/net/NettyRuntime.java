@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -22,6 +21,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +32,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     private final Security security;
     private final PassLoop loop;
     private final ThreadPoolExecutor lookups;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
     private NettyRuntime(String threadName, Security security, Consumer<Throwable> onUncaught) {
         this.security = security;
@@ -160,13 +161,21 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
         }
     }
 
-    /** Closes every link and listener and ends the thread. Waits for that, unless it is called on the loop. */
+    /**
+     * Runs the tasks already queued and writes what they send, then closes every link and listener and ends the
+     * thread. Waits for that, unless it is called on the loop.
+     */
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
     public void close() {
-        lookups.shutdownNow();
-        Future<?> ended = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (closed.compareAndSet(false, true)) {
+            execute(() -> {
+                lookups.shutdownNow();
+                loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            });
+        }
         if (!loop.inEventLoop()) {
-            ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
+            loop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);
         }
     }
 }

@@ -70,6 +70,17 @@ class NettyRuntimeTest {
     }
 
     @Test
+    void closingTheRuntimeSendsWhatWasQueuedAndFreesThePort() throws Exception {
+        int port = server.listen();
+        client.open(port);
+        Link link = next(server.opened);
+        server.runtime.execute(() -> link.send(Samples.rows(1, 100)));
+        server.close();
+        assertThat(next(client.received)).isEqualTo(Samples.rows(1, 100));
+        client.runtime.listen("127.0.0.1:" + port, client);
+    }
+
+    @Test
     void aLinkThatCannotOpenSaysWhy() throws Exception {
         client.dial(Probe.freePort());
         assertThat(next(client.closed)).contains("refused");

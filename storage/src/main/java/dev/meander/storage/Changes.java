@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The difference between two checkpoints, in order. Rows are items and homes; records are everything else. */
 public final class Changes {
@@ -28,8 +29,18 @@ public final class Changes {
         void deleteRecord(long id);
     }
 
+    /** As {@link Target}, with rows still packed. */
+    interface PackedTarget {
+        void row(PackedRow row);
+
+        void deleteRows(Span span);
+
+        /** Null deletes it. */
+        void setRecord(long id, byte @Nullable [] value);
+    }
+
     /** A change other than a row's, and how many row changes came before it. */
-    private record Step(int rowsBefore, Consumer<Target> change) {}
+    private record Step(int rowsBefore, Consumer<PackedTarget> change) {}
 
     // Row changes outlive several young collections, so they are packed rather than kept as objects.
     private final List<RowBlock> chunks = new ArrayList<>();
@@ -57,11 +68,11 @@ public final class Changes {
 
     /** Keeps the array, which must not change afterwards. */
     public void putRecord(long id, byte[] value) {
-        add(value.length, target -> target.putRecord(id, value));
+        add(value.length, target -> target.setRecord(id, value));
     }
 
     public void deleteRecord(long id) {
-        add(0, target -> target.deleteRecord(id));
+        add(0, target -> target.setRecord(id, null));
     }
 
     /** Takes over the other's changes, without copying. It must not be used again. */
@@ -78,17 +89,33 @@ public final class Changes {
     }
 
     public void replay(Target target) {
-        replay(target, row -> {
-            if (row.isDeletion()) {
-                target.deleteRow(row.key(), row.name());
-            } else {
-                target.putRow(row.key(), row.name(), row.value());
+        replayPacked(new PackedTarget() {
+            @Override
+            public void row(PackedRow row) {
+                if (row.isDeletion()) {
+                    target.deleteRow(row.key(), row.name());
+                } else {
+                    target.putRow(row.key(), row.name(), row.value());
+                }
+            }
+
+            @Override
+            public void deleteRows(Span span) {
+                target.deleteRows(span);
+            }
+
+            @Override
+            public void setRecord(long id, byte @Nullable [] value) {
+                if (value == null) {
+                    target.deleteRecord(id);
+                } else {
+                    target.putRecord(id, value);
+                }
             }
         });
     }
 
-    /** As {@link #replay(Target)}, but hands row changes over still packed. */
-    void replay(Target target, Consumer<PackedRow> onRow) {
+    void replayPacked(PackedTarget target) {
         int step = 0;
         int row = 0;
         for (RowBlock chunk : chunks) {
@@ -98,7 +125,7 @@ public final class Changes {
                 }
                 PackedRow packed = PackedRow.at(chunk.bytes(), at);
                 at = packed.end();
-                onRow.accept(packed);
+                target.row(packed);
             }
         }
         steps.subList(step, steps.size()).forEach(last -> last.change.accept(target));
@@ -114,7 +141,7 @@ public final class Changes {
         return chunks.getLast();
     }
 
-    private void add(int size, Consumer<Target> change) {
+    private void add(int size, Consumer<PackedTarget> change) {
         bytes += size + STEP_BYTES;
         steps.add(new Step(rows, change));
     }

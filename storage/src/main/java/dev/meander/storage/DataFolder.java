@@ -3,14 +3,12 @@ package dev.meander.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +22,8 @@ import java.util.zip.CRC32C;
 final class DataFolder implements AutoCloseable {
     static final int VERSION = 1;
     static final String LOG = "log";
-    static final String STORE = "store";
+    static final String CATALOG = "catalog";
+    static final String RUNS = "runs";
 
     private static final String FORMAT = "format";
     private static final String CONDEMNED = "damaged";
@@ -64,18 +63,6 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    static void syncDirectory(Path dir) {
-        try (FileChannel entries = FileChannel.open(dir, READ)) {
-            try {
-                entries.force(true);
-            } catch (IOException e) {
-                throw new DamagedDiskException("syncing " + dir + " failed: " + e.getMessage(), e);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     static String formatLine(int version) {
         String line = "meander data format " + version;
         CRC32C crc = new CRC32C();
@@ -100,12 +87,13 @@ final class DataFolder implements AutoCloseable {
             MoreFiles.deleteRecursively(unfinished, RecursiveDeleteOption.ALLOW_INSECURE);
         }
         Files.createDirectories(unfinished.resolve(LOG));
+        Files.createDirectories(unfinished.resolve(RUNS));
         initializer.fill(unfinished);
         Files.writeString(unfinished.resolve(FORMAT), formatLine(VERSION), CREATE, WRITE, SYNC);
-        syncDirectory(unfinished);
+        Sync.directory(unfinished);
         Files.move(unfinished, data(), ATOMIC_MOVE);
-        syncDirectory(dir);
-        syncDirectory(dir.resolve(".."));
+        Sync.directory(dir);
+        Sync.directory(dir.resolve(".."));
     }
 
     /** Throws unless the data is of this version and has never been found damaged. */
@@ -131,7 +119,7 @@ final class DataFolder implements AutoCloseable {
     void condemn(DamagedDiskException damage) {
         try {
             Files.writeString(data().resolve(CONDEMNED), String.valueOf(damage.getMessage()), CREATE, WRITE, SYNC);
-            syncDirectory(data());
+            Sync.directory(data());
         } catch (IOException | RuntimeException e) {
             damage.addSuppressed(e);
         }
@@ -143,7 +131,7 @@ final class DataFolder implements AutoCloseable {
             number++;
         }
         Path target = Files.move(data(), dir.resolve("set-aside-" + number), ATOMIC_MOVE);
-        syncDirectory(dir);
+        Sync.directory(dir);
         return target;
     }
 

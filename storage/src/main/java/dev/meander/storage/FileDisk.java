@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Disk} in a folder. One thread writes the log. Another applies checkpoints and reads spans in the order
+ * A {@link Disk} in a folder. One thread writes the log, and one merges runs. A third applies checkpoints and reads spans in the order
  * asked, which is all the isolation that reads need. Both queues are bounded by their caller, who sees what is pending.
  */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -42,17 +42,17 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.resources = resources;
         this.reporter = reporter;
         space = new Space(folder.root().resolve("ballast"), reporter);
-        space.retryWhileFull(() -> Rocks.load(folder.root()));
+        space.retryWhileFull(() -> Catalog.loadLibrary(folder.root()));
         folder.createIfAbsent(data -> {
-            Store.create(data.resolve(DataFolder.STORE));
+            Catalog.create(data.resolve(DataFolder.CATALOG));
             new Segments(data.resolve(DataFolder.LOG), medium, 0).extendTo(0);
         });
         folder.verify();
 
-        store = new Store(folder.data().resolve(DataFolder.STORE));
-        resources.register(store::close);
-        space.retryWhileFull(store::latest);
-        Checkpoint checkpoint = store.latest();
+        Catalog catalog = new Catalog(folder.data().resolve(DataFolder.CATALOG));
+        resources.register(catalog::close);
+        space.retryWhileFull(catalog::open);
+        Checkpoint checkpoint = catalog.latest().checkpoint();
         segments = new Segments(folder.data().resolve(DataFolder.LOG), medium, checkpoint.logPosition());
         resources.register(segments::close);
         LogReader.Contents contents = LogReader.read(segments::sector, checkpoint.logPosition());
@@ -60,8 +60,11 @@ public final class FileDisk implements Disk, AutoCloseable {
             throw new DamagedDiskException("RocksDB holds checkpoint " + checkpoint.number() + ", but checkpoint "
                     + contents.markedCheckpoint() + " was durable");
         }
+        store = new Store(folder.data().resolve(DataFolder.RUNS), catalog, space, reporter);
+        resources.register(store::close);
+        store.open();
         segments.settle(contents);
-        recovered = new Recovered(store.records(), contents.batches());
+        recovered = new Recovered(catalog.records(), contents.batches());
         checkpoints = checkpoint.number();
         appendedBatches = checkpoint.batches() + contents.batches().size();
         syncedBatches = appendedBatches;
@@ -139,9 +142,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         CompletableFuture<Long> position = log.barrier();
         onStoreThread(() -> {
             Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position));
-            space.retryWhileFull(() -> store.write(changes, checkpoint));
+            store.write(changes, checkpoint);
             log.mark(number, durable);
             space.unlessFull(() -> segments.recycle(checkpoint.logPosition(), log.end()));
+            store.tendMerges();
         });
     }
 
@@ -182,6 +186,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private void upkeep() throws IOException {
         space.check(store.storedBytes());
+        store.tendMerges();
         space.unlessFull(() -> segments.prepare(log.end()));
     }
 

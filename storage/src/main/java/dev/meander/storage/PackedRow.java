@@ -11,7 +11,7 @@ import java.util.Arrays;
  * name's length (2), cell (8), hash (8), name, value. Ordered by key, then by the name's unsigned bytes.
  */
 final class PackedRow implements Comparable<PackedRow> {
-    static final int KEY_OFFSET = 6;
+    private static final int KEY_OFFSET = 6;
     static final int HEADER_BYTES = KEY_OFFSET + 16;
     static final int DELETED = -1;
 
@@ -58,6 +58,10 @@ final class PackedRow implements Comparable<PackedRow> {
 
     int end() {
         return valueStart() + Math.max(0, (int) INT.get(bytes, start));
+    }
+
+    boolean isBefore(Key key) {
+        return cell < key.cell() || (cell == key.cell() && hash < key.hash());
     }
 
     Key key() {

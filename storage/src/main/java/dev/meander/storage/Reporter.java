@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,13 +28,17 @@ final class Reporter {
     }
 
     void deliver(List<Runnable> callbacks) {
-        loop.execute(() -> {
-            for (Runnable callback : callbacks) {
-                if (!stopped()) {
-                    callback.run();
+        try {
+            loop.execute(() -> {
+                for (Runnable callback : callbacks) {
+                    if (!stopped()) {
+                        callback.run();
+                    }
                 }
-            }
-        });
+            });
+        } catch (RejectedExecutionException loopHasEnded) {
+            stop();
+        }
     }
 
     /** Runs the work unless the disk has stopped, and stops the disk if it throws. */

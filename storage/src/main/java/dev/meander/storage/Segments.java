@@ -27,11 +27,7 @@ final class Segments implements AutoCloseable {
 
     /** How the files are cut and synced. */
     record Medium(int segmentSectors, Sync sync) {
-        static final Medium STANDARD = new Medium((4 << 20) / Sector.BYTES, file -> file.force(false));
-    }
-
-    interface Sync {
-        void sync(FileChannel file) throws IOException;
+        static final Medium STANDARD = new Medium((4 << 20) / Sector.BYTES, Sync.DATA);
     }
 
     private final Path dir;
@@ -96,7 +92,7 @@ final class Segments implements AutoCloseable {
             select(number);
         }
         sync();
-        DataFolder.syncDirectory(dir);
+        Sync.directory(dir);
         cached = ByteBuffer.allocate(0);
         cachedNumber = -1;
     }
@@ -120,12 +116,8 @@ final class Segments implements AutoCloseable {
 
     /** Makes all that was written safe. */
     void sync() {
-        try {
-            if (open != null) {
-                medium.sync.sync(open);
-            }
-        } catch (IOException e) {
-            throw new DamagedDiskException("syncing " + file(openNumber) + " failed: " + e.getMessage(), e);
+        if (open != null) {
+            medium.sync.orCondemn(open, file(openNumber));
         }
     }
 
@@ -166,7 +158,7 @@ final class Segments implements AutoCloseable {
                     int count = (int) Math.min(blanks.capacity() - from, segmentBytes() - file.position());
                     file.write(blanks.slice(from, count));
                 }
-                file.force(true);
+                Sync.DATA.unlessFull(file, unfinished);
             }
             addLast(unfinished);
         } finally {
@@ -176,7 +168,7 @@ final class Segments implements AutoCloseable {
 
     private synchronized void addLast(Path segment) throws IOException {
         Files.move(segment, file(last + 1), ATOMIC_MOVE);
-        DataFolder.syncDirectory(dir);
+        Sync.directory(dir);
         last = last + 1;
     }
 

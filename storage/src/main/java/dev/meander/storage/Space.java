@@ -47,6 +47,11 @@ final class Space {
         return aboveReserve && waiting.get() == 0;
     }
 
+    /** Whether a merge may write this much. It may use half of the reserve, since it gives more back. */
+    boolean fits(long bytes) throws IOException {
+        return volume.getUsableSpace() - bytes >= reserveBytes / 2;
+    }
+
     /** Looks at the free space, and grows the ballast by a step towards the size of the data. */
     void check(long storedBytes) throws IOException {
         long free = volume.getUsableSpace();

@@ -1,245 +1,165 @@
 package dev.meander.storage;
 
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
-/** The checkpoint in RocksDB, a row per item. Used by one thread. */
+/**
+ * The checkpoint's rows, as a stack of sorted {@link Run}s. Each checkpoint adds one, and a thread of its own merges
+ * them. All else happens on the caller's one thread, so no run is deleted under a read.
+ */
 final class Store implements AutoCloseable {
-    // A cell is never negative, so rows sort below these prefixes.
-    private static final byte STAMP = (byte) 0x80;
-    private static final byte RECORD = (byte) 0x81;
+    /** With this many, checkpoints wait for the merge in hand. */
+    private static final int MAX_RUNS = 12 * Merge.WIDTH;
+
+    private static final long PAUSE_WHEN_FULL_NANOS = 10_000_000_000L;
+
+    /** The result is empty if the disk was too full. */
+    private record Merging(Merge merge, CompletableFuture<Optional<Run>> result) {}
 
     private final Path dir;
-    private final Options options = Rocks.options();
-    private @Nullable RocksDB db;
-    private Checkpoint latest = Checkpoint.EMPTY;
-    private ByteBuffer scratch = ByteBuffer.allocateDirect(4096);
+    private final Catalog catalog;
+    private final Space space;
+    private final Reporter reporter;
+    private final List<Run> runs = new ArrayList<>();
+    private final ByteBuffer checkpointBuffer = RunWriter.newBuffer();
+    private final ByteBuffer mergeBuffer = RunWriter.newBuffer();
+    private final ExecutorService mergeThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("disk-merge").daemon().factory());
+    private long lastRun;
+    private @Nullable Merging merging;
+    private long nextMergeNanos = System.nanoTime();
 
-    Store(Path dir) {
+    Store(Path dir, Catalog catalog, Space space, Reporter reporter) {
         this.dir = dir;
+        this.catalog = catalog;
+        this.space = space;
+        this.reporter = reporter;
     }
 
-    static void create(Path dir) throws IOException {
-        try (Options options = Rocks.options().setCreateIfMissing(true);
-                RocksDB db = RocksDB.open(options, dir.toString());
-                WriteOptions synced = new WriteOptions().setSync(true)) {
-            db.put(synced, key(STAMP, 0), stamp(Checkpoint.EMPTY));
-        } catch (RocksDBException e) {
-            throw new IOException("cannot create " + dir + ": " + e.getMessage(), e);
+    /** Opens the catalog's runs, and only then deletes what a crash left beside them. */
+    void open() throws IOException {
+        List<Long> ids = catalog.latest().runs();
+        for (long id : ids) {
+            runs.add(Run.open(dir, id));
+            lastRun = Math.max(lastRun, id);
         }
-    }
-
-    Checkpoint latest() throws IOException {
-        db();
-        return latest;
+        if (Files.notExists(dir)) {
+            throw new DamagedDiskException(dir + " is missing");
+        }
+        List<Path> live = ids.stream().map(id -> Run.path(dir, id)).toList();
+        try (Stream<Path> files = Files.list(dir)) {
+            for (Path stray : files.filter(file -> !live.contains(file)).toList()) {
+                Files.delete(stray);
+            }
+        }
     }
 
     long storedBytes() {
-        try {
-            return db == null
-                    ? 0
-                    : db.getLongProperty("rocksdb.live-sst-files-size")
-                            + db.getLongProperty("rocksdb.cur-size-all-mem-tables");
-        } catch (RocksDBException e) {
-            throw new IllegalStateException(e);
-        }
+        return Merge.bytes(runs);
     }
 
-    SortedMap<Long, byte[]> records() throws IOException {
-        SortedMap<Long, byte[]> records = new TreeMap<>();
-        scan(new byte[] {RECORD}, new byte[] {RECORD + 1}, (key, value) -> records.put(id(key), value));
-        return records;
-    }
-
-    void read(Span span, Disk.RowReader reader) throws IOException {
-        if (!span.isEmpty()) {
-            scan(key(span.start()), key(span.end()), (key, value) -> {
-                ByteBuffer parts = ByteBuffer.wrap(key);
-                reader.row(new Key(parts.getLong(), parts.getLong()), Arrays.copyOfRange(key, 16, key.length), value);
+    /** Atomic and durable. */
+    void write(Changes changes, Checkpoint checkpoint) throws IOException {
+        NetChanges net = NetChanges.of(changes);
+        if (net.touchesRows()) {
+            long id = ++lastRun;
+            space.retryWhileFull(() -> {
+                try (RunWriter out = new RunWriter(dir, id, checkpointBuffer)) {
+                    net.writeRows(out);
+                    runs.add(out.finish(0, net.erased.spans()));
+                }
             });
+        }
+        commit(checkpoint, net.records);
+    }
+
+    void read(Span span, Disk.RowReader reader) {
+        MergedRows rows = new MergedRows(runs, span);
+        for (PackedRow row = rows.next(); row != null; row = rows.next()) {
+            if (!row.isDeletion()) {
+                reader.row(row.key(), row.name(), row.value());
+            }
         }
         reader.end();
     }
 
-    /** Atomic and durable. May be tried again after a failure. */
-    void write(Changes changes, Checkpoint checkpoint) throws IOException {
-        RocksDB open = db();
-        if (latest.equals(checkpoint)) {
-            return;
-        }
-        try (WriteBatch batch = new WriteBatch((int) Math.min(1 << 30, changes.bytes() + 128));
-                WriteOptions synced = new WriteOptions().setSync(true)) {
-            Encoder encoder = new Encoder(batch);
-            changes.replay(encoder, encoder.rows::add);
-            encoder.flushRows();
-            // The first stamp stays and each later one replaces the last, so a lost stretch leaves a wrong count.
-            if (latest.number() > 0) {
-                batch.delete(key(STAMP, latest.number()));
+    /** Commits a merge that has ended, and starts one that is due. */
+    void tendMerges() throws IOException {
+        Merging running = merging;
+        if (running != null && (running.result.isDone() || runs.size() >= MAX_RUNS)) {
+            Optional<Run> result = reporter.await(running.result);
+            merging = null;
+            if (result.isPresent()) {
+                replace(running.merge.inputs(), result.get());
+            } else {
+                nextMergeNanos = System.nanoTime() + PAUSE_WHEN_FULL_NANOS;
             }
-            batch.put(key(STAMP, checkpoint.number()), stamp(checkpoint));
-            open.write(synced, batch);
-            latest = checkpoint;
-        } catch (RocksDBException e) {
-            // Opening again is the one sure way out of RocksDB's error states.
-            open.close();
-            db = null;
-            throw Rocks.failure(e);
+        }
+        if (merging == null && System.nanoTime() - nextMergeNanos >= 0) {
+            for (Merge merge : Merge.due(runs)) {
+                if (space.fits(merge.bytes())) {
+                    start(merge);
+                    return;
+                }
+            }
         }
     }
 
+    /** The reporter has stopped by now, which ends a merge. */
     @Override
-    public void close() {
-        if (db != null) {
-            db.close();
+    public void close() throws IOException {
+        mergeThread.close();
+        if (merging != null) {
+            merging.result.getNow(Optional.empty()).ifPresent(runs::add);
         }
-        options.close();
-    }
-
-    private RocksDB db() throws IOException {
-        if (db != null) {
-            return db;
-        }
-        try {
-            db = RocksDB.open(options, dir.toString());
-        } catch (RocksDBException e) {
-            throw Rocks.failure(e);
-        }
-        List<Checkpoint> stamps = new ArrayList<>();
-        scan(new byte[] {STAMP}, new byte[] {STAMP + 1}, (key, value) -> {
-            ByteBuffer parts = ByteBuffer.wrap(value);
-            stamps.add(new Checkpoint(id(key), parts.getLong(), parts.getLong()));
-        });
-        if (stamps.isEmpty()
-                || stamps.size() > 2
-                || stamps.getFirst().number() != 0
-                || stamps.getLast().number() < latest.number()) {
-            throw new DamagedDiskException("RocksDB has lost checkpoints; it holds " + stamps);
-        }
-        latest = stamps.getLast();
-        return db;
-    }
-
-    private void scan(byte[] from, byte[] to, BiConsumer<byte[], byte[]> consumer) throws IOException {
-        try (Slice end = new Slice(to);
-                ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
-                RocksIterator rows = db().newIterator(bounded)) {
-            for (rows.seek(from); rows.isValid(); rows.next()) {
-                consumer.accept(rows.key(), rows.value());
-            }
-            rows.status();
-        } catch (RocksDBException e) {
-            throw Rocks.failure(e);
+        for (Run run : runs) {
+            run.close();
         }
     }
 
-    private static byte[] key(Key key) {
-        return ByteBuffer.allocate(16).putLong(key.cell()).putLong(key.hash()).array();
-    }
-
-    private static byte[] key(byte prefix, long id) {
-        return ByteBuffer.allocate(9).put(prefix).putLong(id).array();
-    }
-
-    private static long id(byte[] key) {
-        return ByteBuffer.wrap(key).getLong(1);
-    }
-
-    private static byte[] stamp(Checkpoint checkpoint) {
-        return ByteBuffer.allocate(16)
-                .putLong(checkpoint.batches())
-                .putLong(checkpoint.logPosition())
-                .array();
-    }
-
-    private interface Edit {
-        void run() throws RocksDBException;
-    }
-
-    /** Sorts rows, since the memtable takes them faster in order, and keeps only the last change of each. */
-    private final class Encoder implements Changes.Target {
-        final WriteBatch batch;
-        final List<PackedRow> rows = new ArrayList<>();
-
-        Encoder(WriteBatch batch) {
-            this.batch = batch;
-        }
-
-        void flushRows() throws RocksDBException {
-            rows.sort(null);
-            for (int i = 0; i < rows.size(); i++) {
-                PackedRow row = rows.get(i);
-                if (i + 1 < rows.size() && row.compareTo(rows.get(i + 1)) == 0) {
-                    continue;
+    private void start(Merge merge) {
+        long id = ++lastRun;
+        CompletableFuture<Optional<Run>> result = new CompletableFuture<>();
+        merging = new Merging(merge, result);
+        mergeThread.execute(() -> reporter.guard(() -> {
+            boolean written = space.unlessFull(() -> {
+                try (RunWriter out = new RunWriter(dir, id, mergeBuffer)) {
+                    result.complete(Optional.of(merge.run(out, reporter::checkRunning)));
                 }
-                int from = row.start + PackedRow.KEY_OFFSET;
-                int keyBytes = row.valueStart() - from;
-                int bytes = row.end() - from;
-                if (scratch.capacity() < bytes) {
-                    scratch = ByteBuffer.allocateDirect(2 * bytes);
-                }
-                scratch.put(0, row.bytes, from, bytes);
-                if (row.isDeletion()) {
-                    batch.delete(scratch.slice(0, keyBytes));
-                } else {
-                    batch.put(scratch.slice(0, keyBytes), scratch.slice(keyBytes, bytes - keyBytes));
-                }
+            });
+            if (!written) {
+                result.complete(Optional.empty());
             }
-            rows.clear();
-        }
+        }));
+    }
 
-        @Override
-        public void putRow(Key key, byte[] name, byte[] value) {
-            throw new AssertionError("rows arrive packed");
+    private void replace(List<Run> inputs, Run result) throws IOException {
+        int from = Collections.indexOfSubList(runs, inputs);
+        List<Run> slot = runs.subList(from, from + inputs.size());
+        slot.clear();
+        slot.add(result);
+        commit(catalog.latest().checkpoint(), Map.of());
+        for (Run input : inputs) {
+            input.delete();
         }
+    }
 
-        @Override
-        public void deleteRow(Key key, byte[] name) {
-            throw new AssertionError("rows arrive packed");
-        }
-
-        @Override
-        public void deleteRows(Span span) {
-            if (!span.isEmpty()) {
-                edit(this::flushRows);
-                edit(() -> batch.deleteRange(key(span.start()), key(span.end())));
-            }
-        }
-
-        @Override
-        public void putRecord(long id, byte[] value) {
-            edit(() -> batch.put(key(RECORD, id), value));
-        }
-
-        @Override
-        public void deleteRecord(long id) {
-            edit(() -> batch.delete(key(RECORD, id)));
-        }
-
-        private void edit(Edit edit) {
-            try {
-                edit.run();
-            } catch (RocksDBException e) {
-                throw new UncheckedIOException(new IOException(e));
-            }
-        }
+    private void commit(Checkpoint checkpoint, Map<Long, Optional<byte[]>> records) throws IOException {
+        List<Long> ids = runs.stream().map(run -> run.id).toList();
+        Catalog.Commit commit = new Catalog.Commit(catalog.latest().sequence() + 1, checkpoint, ids);
+        space.retryWhileFull(() -> catalog.write(commit, records));
     }
 }

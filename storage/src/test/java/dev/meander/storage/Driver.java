@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /** A disk whose loop is the test's own thread. */
 final class Driver implements AutoCloseable {
     /** Tiny segments, so that a few batches cross and recycle them. */
-    static final Segments.Medium SMALL = new Segments.Medium(8, file -> file.force(false));
+    static final Segments.Medium SMALL = new Segments.Medium(8, Sync.DATA);
 
     final FileDisk disk;
     final Disk.Recovered recovered;

@@ -3,14 +3,20 @@ package dev.meander.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +71,59 @@ class FileDiskTest {
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             model.checkRecovery(driver);
         }
+    }
+
+    @Test
+    void mergesKeepTheRowsAndFreeTheRest() throws IOException {
+        Model model = new Model(4);
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            for (int i = 0; i < 600; i++) {
+                driver.checkpoint(model.changes(i < 200 ? 3000 : 30));
+                Span span = i % 20 == 0 ? Span.ALL : model.span();
+                assertThat(driver.read(span)).isEqualTo(model.rows(span));
+            }
+            File runs = dir.resolve("data/runs").toFile();
+            assertThat(driver.runUntil(() -> runs.list().length < 3 * Merge.WIDTH, Duration.ofSeconds(20)))
+                    .isTrue();
+            Changes erase = new Changes();
+            for (int i = 0; i < 20; i++) {
+                erase.putRow(model.key(), model.bytes(8), new byte[1 << 20]);
+            }
+            driver.checkpoint(erase);
+            erase = new Changes();
+            erase.deleteRows(Span.ALL);
+            driver.checkpoint(erase);
+            BooleanSupplier freed =
+                    () -> Stream.of(runs.listFiles()).mapToLong(File::length).sum() < 1000;
+            assertThat(driver.runUntil(freed, Duration.ofSeconds(20))).isTrue();
+            assertThat(driver.read(Span.ALL)).isEmpty();
+        }
+    }
+
+    @Test
+    void changesReplayInTheOrderGiven() {
+        Changes changes = new Changes();
+        assertThat(changes.bytes()).isZero();
+        changes.putRecord(1, new byte[2]);
+        changes.putRow(Key.FIRST, new byte[1], new byte[] {1, 2, 3}, 1, 2);
+        Changes more = new Changes();
+        more.deleteRows(Span.HOMES);
+        more.deleteRow(Key.CONTROL, new byte[3]);
+        changes.addAll(more);
+        changes.deleteRecord(1);
+        List<String> calls = new ArrayList<>();
+        changes.replay((Changes.Target) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Changes.Target.class}, (proxy, method, args) -> {
+                    calls.add(method.getName() + Arrays.deepToString(args));
+                    return null;
+                }));
+        assertThat(calls)
+                .containsExactly(
+                        "putRecord[1, [0, 0]]",
+                        "putRow[0, [0], [2, 3]]",
+                        "deleteRows[" + Span.HOMES + "]",
+                        "deleteRow[" + Key.CONTROL + ", [0, 0, 0]]",
+                        "deleteRecord[1]");
     }
 
     @Test

@@ -68,13 +68,17 @@ final class Model {
                 changes.deleteRecord(record);
                 records.remove(record);
             } else if (kind < 40) {
-                records.put(record, bytes(random.nextInt(100)));
-                changes.putRecord(record, records.get(record));
+                putRecord(changes, record);
             } else {
                 changeRow(changes, kind < 300);
             }
         }
         return changes;
+    }
+
+    void putRecord(Changes changes, long id) {
+        records.put(id, bytes(random.nextInt(100)));
+        changes.putRecord(id, records.get(id));
     }
 
     List<String> rows(Span span) {

@@ -1,0 +1,130 @@
+package dev.meander.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.meander.geo.Span;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes a {@link Run}. Closing it unfinished deletes the file. */
+final class RunWriter implements AutoCloseable {
+    private static final int BLOCK_BYTES = 32 << 10;
+
+    /** Whole, aligned pieces of this size let Linux cache the file in large pages. */
+    private static final int WRITE_BYTES = 256 << 10;
+
+    /** The log's syncs wait behind whatever the device has queued, so little is queued at a time. */
+    private static final int SYNC_BYTES = 16 * WRITE_BYTES;
+
+    private final Path dir;
+    private final long id;
+    private final Path path;
+    private final FileChannel file;
+    private final ByteBuffer out;
+    private final ByteArrayOutputStream tail = new ByteArrayOutputStream();
+    private byte[] block = new byte[2 * BLOCK_BYTES];
+    private int blockBytes;
+    private int lastRow;
+    private int blocks;
+    private long length;
+    private boolean finished;
+
+    /** The buffer, from {@link #newBuffer}, is this writer's until it closes. */
+    RunWriter(Path dir, long id, ByteBuffer buffer) throws IOException {
+        this.dir = dir;
+        this.id = id;
+        this.out = buffer.clear();
+        this.path = Run.path(dir, id);
+        this.file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+    }
+
+    static ByteBuffer newBuffer() {
+        return ByteBuffer.allocateDirect(WRITE_BYTES);
+    }
+
+    /** Rows come in order, each once. */
+    void add(PackedRow row) throws IOException {
+        int size = row.end() - row.start;
+        if (blockBytes + size > block.length) {
+            block = Arrays.copyOf(block, BLOCK_BYTES + size);
+        }
+        System.arraycopy(row.bytes, row.start, block, blockBytes, size);
+        lastRow = blockBytes;
+        blockBytes += size;
+        if (blockBytes >= BLOCK_BYTES) {
+            endBlock();
+        }
+    }
+
+    /** Makes the file and its name durable. */
+    Run finish(int level, List<Span> erased) throws IOException {
+        if (blockBytes > 0) {
+            endBlock();
+        }
+        ByteBuffer rest = ByteBuffer.allocate(tail.size() + erased.size() * Run.SPAN_BYTES + Run.TRAILER_BYTES);
+        rest.put(tail.toByteArray());
+        for (Span span : erased) {
+            rest.putLong(span.start().cell()).putLong(span.start().hash());
+            rest.putLong(span.end().cell()).putLong(span.end().hash());
+        }
+        rest.putLong(id).putInt(level).putInt(blocks).putInt(erased.size());
+        rest.putInt(Run.checksum(rest.array(), rest.position()));
+        write(rest.array(), rest.capacity());
+        drain();
+        Sync.DATA.unlessFull(file, path);
+        Sync.directory(dir);
+        finished = true;
+        return Run.open(dir, id);
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+        if (!finished) {
+            Files.delete(path);
+        }
+    }
+
+    private void endBlock() throws IOException {
+        PackedRow last = PackedRow.at(block, lastRow);
+        write(block, blockBytes);
+        tail.writeBytes(ByteBuffer.allocate(Run.INDEX_ENTRY_BYTES)
+                .putLong(last.cell)
+                .putLong(last.hash)
+                .putLong(length)
+                .putInt(Run.checksum(block, blockBytes))
+                .array());
+        blocks++;
+        blockBytes = 0;
+    }
+
+    private void write(byte[] bytes, int count) throws IOException {
+        for (int done = 0; done < count; ) {
+            int piece = Math.min(count - done, out.remaining());
+            out.put(bytes, done, piece);
+            done += piece;
+            length += piece;
+            if (!out.hasRemaining()) {
+                drain();
+                if (length % SYNC_BYTES == 0) {
+                    Sync.DATA.unlessFull(file, path);
+                }
+            }
+        }
+    }
+
+    private void drain() throws IOException {
+        for (out.flip(); out.hasRemaining(); ) {
+            file.write(out);
+        }
+        out.clear();
+    }
+}

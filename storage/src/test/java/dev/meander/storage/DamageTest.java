@@ -1,0 +1,193 @@
+package dev.meander.storage;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.geo.Span;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever happens to the files, a disk gives back all that was acknowledged or says that it is damaged. */
+class DamageTest {
+    /** -Ddamage.stride=1 tries every offset of every file, which takes minutes. */
+    private static final int STRIDE = Integer.getInteger("damage.stride", 97);
+
+    private static final String FIRST_SEGMENT = "data/log/0000000000.log";
+
+    @TempDir
+    Path dir;
+
+    @TempDir
+    Path copy;
+
+    private final Model model = new Model(5);
+    private int detected;
+    private int harmless;
+
+    @Test
+    void noFlipCutOrLossOfAnyFileGoesUnnoticed() throws IOException {
+        for (int life = 0; life < 3; life++) {
+            try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                for (int i = 0; i < 2; i++) {
+                    Changes changes = model.changes(3);
+                    model.putRecord(changes, 100 + 2 * life + i);
+                    driver.checkpoint(changes);
+                    driver.append(model.batch(600));
+                }
+            }
+        }
+        for (Path file : files(dir.resolve("data"))) {
+            byte[] bytes = Files.readAllBytes(file);
+            Path name = dir.relativize(file);
+            tryWith(name, null);
+            if (file.getFileName().toString().matches("LOG.*|OPTIONS.*")) {
+                continue;
+            }
+            for (int at = model.random.nextInt(Math.min(STRIDE, bytes.length + 1)); at < bytes.length; at += STRIDE) {
+                byte[] flipped = bytes.clone();
+                flipped[at] ^= (byte) (1 << model.random.nextInt(8));
+                tryWith(name, flipped);
+                tryWith(name, Arrays.copyOf(bytes, at));
+            }
+        }
+        System.out.printf("%d kinds of damage detected, %d harmless%n", detected, harmless);
+        assertThat(detected).isGreaterThan(harmless);
+    }
+
+    @Test
+    void aCatalogThatLostItsLatestCheckpointIsDamaged() throws IOException {
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            driver.checkpoint(model.changes(10));
+        }
+        mirror(dir.resolve("data/catalog"), copy);
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            driver.checkpoint(model.changes(10));
+        }
+        mirror(copy, dir.resolve("data/catalog"));
+        assertThatThrownBy(() -> new Driver(dir, Segments.Medium.STANDARD))
+                .isInstanceOf(DamagedDiskException.class)
+                .hasMessageContaining("checkpoint 2 was durable");
+        assertThat(dir.resolve("data/runs").toFile().list()).hasSize(2);
+    }
+
+    @Test
+    void damageFoundWhileRunningStopsTheDiskForGood() throws IOException {
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            driver.checkpoint(model.changes(100));
+            try (FileChannel run = FileChannel.open(dir.resolve("data/runs/1.run"), WRITE)) {
+                run.write(Sector.blanks(1), 10);
+            }
+            assertThatThrownBy(() -> driver.read(Span.ALL)).isInstanceOf(DamagedDiskException.class);
+            assertThatThrownBy(() -> driver.append(new byte[1])).isInstanceOf(DamagedDiskException.class);
+        }
+        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).hasMessageContaining("wrong checksum");
+    }
+
+    @Test
+    void theRemainsOfATornGroupCannotCompleteALaterOne() throws IOException {
+        new Driver(dir, Driver.SMALL).close();
+        for (int lostSector : new int[] {0, 1}) {
+            try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                assertThat(driver.recovered.batches()).isEmpty();
+            }
+            byte[] before = Files.readAllBytes(dir.resolve(FIRST_SEGMENT));
+            try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                driver.append(model.bytes(900));
+            }
+            byte[] torn = Files.readAllBytes(dir.resolve(FIRST_SEGMENT));
+            System.arraycopy(before, lostSector * Sector.BYTES, torn, lostSector * Sector.BYTES, Sector.BYTES);
+            Files.write(dir.resolve(FIRST_SEGMENT), torn);
+        }
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            model.checkRecovery(driver);
+        }
+    }
+
+    @Test
+    void afterAFailedSyncNothingIsAcknowledgedEvenAfterARestart() throws IOException {
+        AtomicBoolean failOnce = new AtomicBoolean();
+        AtomicInteger acknowledged = new AtomicInteger();
+        Segments.Medium flaky = new Segments.Medium(8, file -> {
+            if (failOnce.getAndSet(false)) {
+                throw new IOException("Input/output error");
+            }
+        });
+        try (Driver driver = new Driver(dir, flaky)) {
+            driver.append(model.batch(10));
+            failOnce.set(true);
+            driver.disk.append(new byte[1], acknowledged::incrementAndGet);
+            assertThat(driver.runUntil(() -> !driver.failures.isEmpty(), Duration.ofSeconds(20)))
+                    .isTrue();
+            driver.disk.append(new byte[1], acknowledged::incrementAndGet);
+            driver.disk.checkpoint(new Changes(), acknowledged::incrementAndGet);
+            driver.runUntil(() -> acknowledged.get() > 0, Duration.ofMillis(300));
+            assertThat(acknowledged).hasValue(0);
+            assertThat(driver.disk.syncedBatches()).isEqualTo(1);
+            assertThat(driver.failures).singleElement().isInstanceOf(DamagedDiskException.class);
+        }
+        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL))
+                .isInstanceOf(DamagedDiskException.class)
+                .hasMessageContaining("Input/output error");
+    }
+
+    /** The process may die between a failed sync and recording it, leaving clean pages that the disk never got. */
+    @Test
+    void recoveryWritesTheLastGroupAgainBeforeTrustingIt() throws IOException {
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            driver.append(model.batch(10));
+        }
+        Path segment = dir.resolve(FIRST_SEGMENT);
+        assertThat(segment.toFile().setLastModified(0)).isTrue();
+        AtomicBoolean syncedAfterWrite = new AtomicBoolean();
+        Sync watch = file -> syncedAfterWrite.set(segment.toFile().lastModified() > 0);
+        try (Driver driver = new Driver(dir, new Segments.Medium(8, watch))) {
+            assertThat(syncedAfterWrite).isTrue();
+            model.checkRecovery(driver);
+        }
+    }
+
+    /** Null content deletes the file. */
+    private void tryWith(Path name, byte[] content) throws IOException {
+        mirror(dir.resolve("data"), copy.resolve("data"));
+        Files.delete(copy.resolve(name));
+        if (content != null) {
+            Files.write(copy.resolve(name), content);
+        }
+        try (Driver driver = new Driver(copy, Driver.SMALL)) {
+            model.checkRecovery(driver);
+            harmless++;
+        } catch (DamagedDiskException expected) {
+            detected++;
+        } catch (AssertionError | IOException | RuntimeException e) {
+            throw new AssertionError(name + " with " + (content == null ? "no" : content.length) + " bytes", e);
+        }
+    }
+
+    private static List<Path> files(Path root) throws IOException {
+        try (Stream<Path> all = Files.walk(root)) {
+            return all.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    private static void mirror(Path from, Path to) throws IOException {
+        MoreFiles.deleteDirectoryContents(Files.createDirectories(to), RecursiveDeleteOption.ALLOW_INSECURE);
+        for (Path file : files(from)) {
+            Path target = to.resolve(from.relativize(file));
+            Files.createDirectories(target.getParent());
+            Files.copy(file, target);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package dev.meander.storage;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On a real file system of 64 MiB. Skipped where the user may not mount one. */
+class FullDiskTest {
+    @TempDir
+    Path volume;
+
+    private final Model model = new Model(1);
+    private final AtomicInteger done = new AtomicInteger();
+    private boolean mounted;
+
+    @BeforeEach
+    void mount() throws Exception {
+        mounted = run("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", volume.toString());
+        assumeTrue(mounted, "mounting a small tmpfs needs Linux and root");
+    }
+
+    @AfterEach
+    void unmount() throws Exception {
+        assertThat(!mounted || run("umount", "-l", volume.toString())).isTrue();
+    }
+
+    @Test
+    void workWaitsAndResumesByItself() throws IOException {
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            Path ballast = volume.resolve("node/ballast");
+            await(driver, () -> ballast.toFile().length() >= 1 << 20);
+            assertThat(driver.disk.hasRoom()).isTrue();
+            fill();
+            await(driver, () -> !driver.disk.hasRoom());
+            driver.append(model.batch(100));
+            driver.checkpoint(model.changes(10));
+
+            // A run, the catalog and the log each meet the full disk in turn.
+            fill();
+            driver.disk.checkpoint(model.changes(20_000), done::incrementAndGet);
+            waitsUntilThereIsRoom(driver);
+            fill();
+            Changes records = model.changes(0);
+            for (int id = 0; id < 50_000; id++) {
+                model.putRecord(records, id);
+            }
+            driver.disk.checkpoint(records, done::incrementAndGet);
+            waitsUntilThereIsRoom(driver);
+            fill();
+            driver.disk.append(model.batch(9 << 20), done::incrementAndGet);
+            waitsUntilThereIsRoom(driver);
+        }
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            model.checkRecovery(driver);
+        }
+    }
+
+    @Test
+    void aNodeClosesWhileWaitingAndStartsAgainOnItsBallast() throws IOException {
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            driver.checkpoint(model.changes(100));
+            await(driver, () -> volume.resolve("node/ballast").toFile().length() >= 1 << 20);
+            fill();
+            driver.disk.append(new byte[9 << 20], done::incrementAndGet);
+            driver.disk.checkpoint(new Changes(), done::incrementAndGet);
+            await(driver, () -> !driver.disk.hasRoom());
+        }
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            model.checkRecovery(driver);
+            assertThat(driver.disk.hasRoom()).isFalse();
+        }
+    }
+
+    private void waitsUntilThereIsRoom(Driver driver) throws IOException {
+        assertThat(driver.runUntil(() -> done.get() > 0, Duration.ofSeconds(1))).isFalse();
+        assertThat(driver.disk.hasRoom()).isFalse();
+        Files.delete(volume.resolve("filler"));
+        await(driver, () -> done.get() == 1 && driver.disk.hasRoom());
+        done.set(0);
+    }
+
+    private void fill() {
+        assertThatThrownBy(() -> Files.write(volume.resolve("filler"), new byte[64 << 20], CREATE, APPEND))
+                .isInstanceOf(IOException.class);
+    }
+
+    private static void await(Driver driver, BooleanSupplier condition) {
+        boolean met = driver.runUntil(condition, Duration.ofSeconds(20));
+        assertThat(driver.failures).isEmpty();
+        assertThat(met).isTrue();
+    }
+
+    private static boolean run(String... command) throws Exception {
+        return new ProcessBuilder(command).start().waitFor() == 0;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.meander.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.Jazzer;
+import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+public class LogFuzzTest {
+    private static final int SECTORS = 16;
+
+    /** Jazzer fails on an exception, on an input that takes 10 s, and on running out of its small heap. */
+    @Test
+    void survivesFuzzing(@TempDir Path dir) throws Exception {
+        Path output = dir.resolve("output");
+        Process fuzzer = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx256m",
+                        "-XX:+UseSerialGC",
+                        "-Djava.io.tmpdir=" + dir,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Jazzer.class.getName(),
+                        "--target_class=" + LogFuzzTest.class.getName(),
+                        "--instrumentation_includes=dev.meander.storage.**",
+                        "-timeout=10",
+                        "-max_total_time=" + Integer.getInteger("fuzz.seconds", 5))
+                .directory(dir.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        int status = fuzzer.waitFor();
+        List<String> lines = Files.readAllLines(output, ISO_8859_1);
+        assertThat(status).as(String.join("\n", lines)).isZero();
+        assertThat(lines).anyMatch(line -> line.startsWith("Done "));
+        lines.stream().filter(line -> line.matches("Done .*|#.*DONE.*")).forEach(System.out::println);
+    }
+
+    /** Edits a valid log. Random bytes alone would never pass a checksum, so some edits are sealed again. */
+    public static void fuzzerTestOneInput(FuzzedDataProvider data) throws IOException {
+        MemoryLog log = new MemoryLog(SECTORS);
+        List<byte[]> written = new ArrayList<>();
+        for (int groups = data.consumeInt(0, 4); groups > 0; groups--) {
+            List<byte[]> group = List.of(data.consumeBytes(20), new byte[data.consumeInt(0, 1200)]);
+            log.write(group);
+            written.addAll(group);
+        }
+        ByteBuffer sectors = log.sectors;
+        boolean forged = false;
+        while (data.remainingBytes() > 0) {
+            int sector = data.consumeInt(0, SECTORS - 1);
+            int at = sector * Sector.BYTES;
+            sectors.putInt(at + data.consumeInt(0, Sector.BYTES - 4), data.consumeInt());
+            if (data.consumeBoolean()) {
+                forged = true;
+                Sector.seal(sectors, at, sector - (long) data.consumeInt(-1, 1), sectors.getInt(at + 12));
+            }
+        }
+        List<byte[]> read;
+        try {
+            read = MemoryLog.read(sectors.array()).batches();
+        } catch (DamagedDiskException expected) {
+            return;
+        }
+        assertThat(read.stream().mapToInt(batch -> batch.length + 4).sum()).isLessThan(sectors.capacity());
+        if (!forged) {
+            assertThat(read.toArray()).isEqualTo(written.toArray());
+        }
+    }
+}
