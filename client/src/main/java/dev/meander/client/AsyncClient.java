@@ -13,7 +13,6 @@ import dev.meander.wire.DrainRequest;
 import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.StatusRequest;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,7 +36,7 @@ public final class AsyncClient implements AutoCloseable {
     private final ClientOptions options;
     private final Cluster cluster;
     private final Writer writer;
-    private final Set<Scope> active = new LinkedHashSet<>();
+    private final Scope.Group reads = new Scope.Group();
     private volatile boolean closed;
 
     private AsyncClient(Loop loop, Network network, ClientOptions options, BooleanSupplier onLoop) {
@@ -208,7 +207,7 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private void stop() {
-        List.copyOf(active).forEach(scope -> scope.fail(closedError()));
+        List.copyOf(reads.active).forEach(scope -> scope.fail(closedError()));
         writer.close();
         cluster.close();
     }
@@ -258,11 +257,12 @@ public final class AsyncClient implements AutoCloseable {
 
     private void open(Consumer<MeanderException> onFailure, Consumer<Scope> start) {
         run(onFailure, () -> {
-            if (active.size() < options.maxReads()) {
-                start.accept(new Scope(cluster, options, active, onFailure));
+            if (reads.active.size() < options.maxReads()) {
+                start.accept(new Scope(cluster, options, reads, onFailure));
             } else {
                 onFailure.accept(MeanderException.onLoop(
-                        ErrorCode.OVERLOADED, "this client has " + active.size() + " reads in progress (maxReads)"));
+                        ErrorCode.OVERLOADED,
+                        "this client has " + reads.active.size() + " reads in progress (maxReads)"));
             }
         });
     }

@@ -12,10 +12,17 @@ import java.util.List;
  * @param maxReads searches and gets in progress, past which more fail as overloaded
  * @param maxWrites writes in progress or waiting, past which more fail as overloaded
  * @param pageBytes about how much one reply of a large answer holds
+ * @param maxAnswerBytes memory for the answers being gathered, all together; streams and counts need none
  * @param hedging whether a slow search also asks another replica
  */
 public record ClientOptions(
-        List<String> servers, Duration timeout, int maxReads, int maxWrites, int pageBytes, boolean hedging) {
+        List<String> servers,
+        Duration timeout,
+        int maxReads,
+        int maxWrites,
+        int pageBytes,
+        long maxAnswerBytes,
+        boolean hedging) {
     public ClientOptions {
         servers = List.copyOf(servers);
         if (servers.isEmpty()) {
@@ -29,8 +36,8 @@ public record ClientOptions(
         if (timeout.isNegative() || timeout.isZero() || timeout.toDays() > 0) {
             throw Checks.invalid("the timeout must be above zero and under a day, not " + timeout);
         }
-        if (maxReads < 1 || maxWrites < 1 || pageBytes < 1) {
-            throw Checks.invalid("maxReads, maxWrites and pageBytes must be positive");
+        if (maxReads < 1 || maxWrites < 1 || pageBytes < 1 || maxAnswerBytes < 1) {
+            throw Checks.invalid("maxReads, maxWrites, pageBytes and maxAnswerBytes must be positive");
         }
     }
 
@@ -40,26 +47,37 @@ public record ClientOptions(
     }
 
     public static ClientOptions of(List<String> servers) {
-        return new ClientOptions(servers, Duration.ofSeconds(10), 16_384, 500_000, 256 << 10, true);
+        return new ClientOptions(
+                servers,
+                Duration.ofSeconds(10),
+                16_384,
+                500_000,
+                256 << 10,
+                Runtime.getRuntime().maxMemory() / 2,
+                true);
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
     }
 
     public ClientOptions withMaxReads(int maxReads) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
     }
 
     public ClientOptions withMaxWrites(int maxWrites) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
     }
 
     public ClientOptions withPageBytes(int pageBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+    }
+
+    public ClientOptions withMaxAnswerBytes(long maxAnswerBytes) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
     }
 
     public ClientOptions withHedging(boolean hedging) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
     }
 }

@@ -65,6 +65,11 @@ final class NearestRows implements Results {
         return end;
     }
 
+    @Override
+    public boolean keepsRows() {
+        return true;
+    }
+
     /** Whether N names have been found, so that the circle has shrunk. */
     boolean isFull() {
         return full;

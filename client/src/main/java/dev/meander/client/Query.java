@@ -233,10 +233,15 @@ class Query extends GroundRead<Piece> {
             asks.clear();
         }
         List<Chunk> chunks = new ArrayList<>(reply.getLayersCount());
+        long bytes = 0;
         for (LayerRows layer : reply.getLayersList()) {
+            bytes += layer.getRows().size() + (search.sorted ? (long) Row.BYTES * layer.getCount() : 0);
             if (layer.getCount() > 0) {
                 chunks.add(Chunk.of(layer));
             }
+        }
+        if (results.keepsRows()) {
+            scope.hold(bytes);
         }
         answered.forEach(ground::close);
         if (!merge(chunks, reply.getMayRepeat(), first, verdict == NoteWindow.Verdict.ONLY_IF_WHOLE)) {

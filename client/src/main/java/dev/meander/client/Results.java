@@ -20,6 +20,11 @@ interface Results {
         return Key.FIRST_HOME;
     }
 
+    /** Whether rows stay in memory until the query ends. */
+    default boolean keepsRows() {
+        return false;
+    }
+
     /** How many more replies may be asked for now. */
     default int room() {
         return Integer.MAX_VALUE;

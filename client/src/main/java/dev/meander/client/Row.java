@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One item of a chunk with its distance, for sorting. */
 final class Row {
+    /** The memory that sorting takes for each row. */
+    static final int BYTES = 48;
+
     /** How an answer is listed. */
     static final Comparator<Row> LISTING = (a, b) ->
             a.distanceMeters != b.distanceMeters ? Double.compare(a.distanceMeters, b.distanceMeters) : byName(a, b);

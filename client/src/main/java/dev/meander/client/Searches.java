@@ -10,8 +10,6 @@ import java.util.function.LongConsumer;
 final class Searches {
     static final int MAX_SERVER_LIMIT = 10_000;
 
-    private static final long MAX_ANSWER_BYTES = Runtime.getRuntime().maxMemory() / 2;
-
     private Searches() {}
 
     static void whole(Scope scope, Search search, Consumer<Answer> onAnswer) {
@@ -26,20 +24,14 @@ final class Searches {
         }
         List<Chunk> all = new ArrayList<>(2);
         Results results = new DistinctRows(search.area, scope.cluster.loop.random()) {
-            private long bytes;
-
             @Override
             void deliver(List<Chunk> chunks) {
-                for (Chunk chunk : chunks) {
-                    all.add(chunk);
-                    bytes += chunk.end - chunk.start;
-                }
-                if (bytes > MAX_ANSWER_BYTES) {
-                    scope.fail(
-                            MeanderException.onLoop(
-                                    ErrorCode.TOO_LARGE,
-                                    "the answer needs more than half of this process's heap; stream it unsorted, or set a limit"));
-                }
+                all.addAll(chunks);
+            }
+
+            @Override
+            public boolean keepsRows() {
+                return true;
             }
         };
         new Query(

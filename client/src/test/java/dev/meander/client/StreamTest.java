@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +60,20 @@ class StreamTest {
 
         assertThat(cluster.loop.await(client.count(ALL))).isEqualTo(ITEMS);
         assertThat(cluster.failure(abandoned.next())).hasMessageContaining("not read");
+    }
+
+    @Test
+    void gatheredAnswersShareOneBudgetOfWhichStreamsNeedNone() {
+        AsyncClient small =
+                cluster.client(options -> options.withPageBytes(1000).withMaxAnswerBytes(200_000));
+        List<CompletableFuture<Answer>> both = List.of(small.search(ALL), small.search(ALL));
+
+        assertThat(both.stream().map(cluster::failure).map(error -> error == null ? null : error.code()))
+                .containsExactlyInAnyOrder(null, ErrorCode.OVERLOADED);
+        assertThat(cluster.failure(small.search(ALL.sorted())).code()).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(cluster.loop.await(small.search(ALL)).size()).isEqualTo(ITEMS);
+        assertThat(drain(cluster.client(options -> options.withMaxAnswerBytes(1)).stream(ALL), Answer::size))
+                .isEqualTo(ITEMS);
     }
 
     @Test
