@@ -8,6 +8,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
@@ -33,7 +34,6 @@ import dev.meander.wire.Ping;
 import dev.meander.wire.RangeMeta;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** One server: its parts, their tick, and which part takes which message. Made and used only on its loop. */
 public final class Node {
@@ -154,11 +154,7 @@ public final class Node {
         if (stopped) {
             return;
         }
-        long call = message.getCall();
-        Consumer<Message.Builder> reply = answer -> link.send(answer.setCall(call)
-                .setCluster(host.cluster())
-                .setClock(services.clock().now())
-                .build());
+        Caller reply = new Caller(link, message.getCall(), host.cluster(), services.clock());
         if (link.access().compareTo(accessFor(message)) < 0) {
             reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that"));
         } else if (message.getCluster() != host.cluster() && message.getCluster() != 0 && host.cluster() != 0) {
@@ -166,15 +162,15 @@ public final class Node {
         } else if (host.cluster() == 0 && !message.hasControl()) {
             reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster"));
         } else {
-            dispatch(link, message, reply);
+            dispatch(message, reply);
         }
     }
 
-    private void dispatch(Link link, Message message, Consumer<Message.Builder> reply) {
+    private void dispatch(Message message, Caller reply) {
         switch (message.getBodyCase()) {
-            case QUERY -> queries.query(message.getQuery(), unlessClogged(link, reply));
-            case FETCH -> queries.fetch(message.getFetch(), unlessClogged(link, reply));
-            case LOCATE -> locator.handle(message.getLocate(), unlessClogged(link, reply));
+            case QUERY -> queries.query(message.getQuery(), reply);
+            case FETCH -> queries.fetch(message.getFetch(), reply);
+            case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);
             case PEER -> {
@@ -185,15 +181,9 @@ public final class Node {
             case MAP ->
                 reply.accept(Message.newBuilder().setMapReply(services.map().changesSince(message.getMap())));
             case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
-            case CONTROL -> cluster.handle(link, message);
+            case CONTROL -> cluster.handle(reply.link(), message);
             default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a request: " + message.getBodyCase()));
         }
-    }
-
-    /** A client that does not read its answers gets short refusals, so that it costs bounded memory. */
-    private static Consumer<Message.Builder> unlessClogged(Link link, Consumer<Message.Builder> reply) {
-        return answer -> reply.accept(
-                link.writable() ? answer : Wire.failed(Failure.Code.OVERLOADED, "earlier answers have not been read"));
     }
 
     private static Link.Access accessFor(Message message) {

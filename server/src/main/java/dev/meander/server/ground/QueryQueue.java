@@ -5,24 +5,23 @@ import static dev.meander.server.base.Counters.Event.QUERIES_WAITED;
 
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.base.Rate;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives reads their turns on the loop: in short slices, so that applying the log always comes first; refusing at once
- * what would wait too long; and holding a read while a cold range that it needs is loaded.
+ * what would wait too long; and holding a read while a cold range that it needs is loaded or its link is full.
  */
 public final class QueryQueue {
     private static final long SLICE_NANOS = 500_000;
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
-    private static final long MAX_LOAD_WAIT_NANOS = 1_000_000_000;
+    private static final long MAX_WAIT_NANOS = 1_000_000_000;
     private static final int MAX_WAITING = 20_000;
 
     /** One read. */
@@ -31,7 +30,7 @@ public final class QueryQueue {
         Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait);
     }
 
-    private record Waiting(Read read, Consumer<Message.Builder> reply, long arrivedNanos) {}
+    private record Waiting(Read read, Caller caller, long arrivedNanos) {}
 
     private final Services services;
     private final Loop loop;
@@ -40,6 +39,7 @@ public final class QueryQueue {
     private final Rate busyNanos;
     private double meanNanos = 20_000;
     private boolean scheduled;
+    private boolean unparkScheduled;
 
     public QueryQueue(Services services, Replicas replicas) {
         this.services = services;
@@ -48,7 +48,7 @@ public final class QueryQueue {
         replicas.onLoaded(this::unpark);
     }
 
-    public void submit(Read read, Consumer<Message.Builder> reply) {
+    public void submit(Read read, Caller caller) {
         long now = loop.nanos();
         // The estimate alone would refuse a burst just because the first reads after a start are slow.
         boolean behind = !ready.isEmpty()
@@ -56,10 +56,10 @@ public final class QueryQueue {
                 && now - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
         if (behind || ready.size() + parked.size() >= MAX_WAITING) {
             services.counters().count(QUERIES_OVERLOADED);
-            reply.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
+            caller.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
             return;
         }
-        ready.add(new Waiting(read, reply, now));
+        ready.add(new Waiting(read, caller, now));
         runSoon();
     }
 
@@ -73,9 +73,26 @@ public final class QueryQueue {
         unpark();
     }
 
+    /** Answers are not made faster than their client reads them, so a slow one costs only its requests. */
+    private void holdBack(Waiting read, long waitedNanos) {
+        if (waitedNanos >= MAX_WAIT_NANOS) {
+            read.caller.accept(Wire.failed(Failure.Code.OVERLOADED, "earlier answers have not been read"));
+            return;
+        }
+        parked.add(read);
+        if (!unparkScheduled) {
+            unparkScheduled = true;
+            loop.schedule(SLICE_NANOS + waitedNanos / 8, () -> {
+                unparkScheduled = false;
+                unpark();
+            });
+        }
+    }
+
     private void unpark() {
-        List.copyOf(parked).forEach(ready::add);
-        parked.clear();
+        while (!parked.isEmpty()) {
+            ready.addFirst(parked.removeLast());
+        }
         runSoon();
     }
 
@@ -92,12 +109,16 @@ public final class QueryQueue {
         while (!ready.isEmpty() && now - start < SLICE_NANOS) {
             Waiting next = ready.remove();
             long waited = now - next.arrivedNanos;
-            Message.Builder reply = next.read.run(now, waited, waited < MAX_LOAD_WAIT_NANOS);
+            if (!next.caller.link().writable()) {
+                holdBack(next, waited);
+                continue;
+            }
+            Message.Builder reply = next.read.run(now, waited, waited < MAX_WAIT_NANOS);
             if (reply == null) {
                 services.counters().count(QUERIES_WAITED);
                 parked.add(next);
             } else {
-                next.reply.accept(reply);
+                next.caller.accept(reply);
             }
             long end = loop.nanos();
             meanNanos += (Math.min(end - now, 4 * SLICE_NANOS) - meanNanos) / 256;

@@ -14,6 +14,7 @@ import dev.meander.index.Searcher;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
@@ -26,7 +27,6 @@ import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireBox;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries and fetches from the replicas here that hold a lease, all read at one instant. */
@@ -47,7 +47,7 @@ public final class QueryService {
         this.queue = queue;
     }
 
-    public void query(QueryRequest request, Consumer<Message.Builder> reply) {
+    public void query(QueryRequest request, Caller reply) {
         Area area;
         try {
             area = areaOf(request);
@@ -58,7 +58,7 @@ public final class QueryService {
         queue.submit((now, waited, mayWait) -> search(request, area, now, waited, mayWait), reply);
     }
 
-    public void fetch(FetchRequest request, Consumer<Message.Builder> reply) {
+    public void fetch(FetchRequest request, Caller reply) {
         if (request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
             queue.submit((now, waited, mayWait) -> fetch(request, now, mayWait), reply);
         } else {

@@ -5,6 +5,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.ground.QueryQueue;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
@@ -16,7 +17,6 @@ import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Says where items are, from a home's leader that has confirmed its lead since the request came. */
@@ -31,7 +31,7 @@ public final class LocateService {
         this.queue = queue;
     }
 
-    public void handle(LocateRequest request, Consumer<Message.Builder> reply) {
+    public void handle(LocateRequest request, Caller reply) {
         ItemName name = ItemName.isWellFormed(request.getName()) ? ItemName.of(request.getName()) : null;
         Key key = name != null ? name.homeKey() : new Key(request.getFrom().getCell(), 0);
         if (!Span.HOMES.contains(key) || (name == null && !request.getName().isEmpty())) {
