@@ -115,6 +115,10 @@ public final class Changes {
         });
     }
 
+    int rows() {
+        return rows;
+    }
+
     void replayPacked(PackedTarget target) {
         int step = 0;
         int row = 0;

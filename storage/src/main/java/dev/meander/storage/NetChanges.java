@@ -4,6 +4,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,43 +13,86 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Changes} comes to: spans erased first, then the last change of each row and record. */
 final class NetChanges implements Changes.PackedTarget {
+    /** Rows are fetched this many at a time, so that their cache misses overlap. */
+    private static final int WINDOW = 64;
+
     final SpanSet erased = new SpanSet();
     final Map<Long, Optional<byte[]>> records = new HashMap<>();
-    private final List<PackedRow> rows = new ArrayList<>();
+
+    // Row changes in the order given. Sorting objects instead took most of a checkpoint's time.
+    private final byte[][] arrays;
+    private final int[] starts;
+    private final long[] cells;
+    private int count;
+
+    private NetChanges(int rows) {
+        arrays = new byte[rows][];
+        starts = new int[rows];
+        cells = new long[rows];
+    }
 
     static NetChanges of(Changes changes) {
-        NetChanges net = new NetChanges();
+        NetChanges net = new NetChanges(changes.rows());
         changes.replayPacked(net);
-        // The sort is stable, so the changes of one row stay in order.
-        net.rows.sort(null);
         return net;
     }
 
     boolean touchesRows() {
-        return !rows.isEmpty() || !erased.isEmpty();
+        return count > 0 || !erased.isEmpty();
     }
 
+    /** Sorts by the cell's upper bits, with the row's number below them, and then settles ties window by window. */
     void writeRows(RunWriter out) throws IOException {
-        for (int i = 0; i < rows.size(); i++) {
-            if (i + 1 == rows.size() || rows.get(i).compareTo(rows.get(i + 1)) != 0) {
-                out.add(rows.get(i));
+        long numberMask = 2L * Integer.highestOneBit(count | 1) - 1;
+        long[] order = new long[count];
+        Arrays.setAll(order, i -> (cells[i] & ~numberMask) | i);
+        Arrays.sort(order);
+        List<PackedRow> window = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            window.add(get((int) (order[i] & numberMask)));
+            if (i + 1 == count || (window.size() >= WINDOW && (order[i] ^ order[i + 1]) > numberMask)) {
+                writeLastOfEach(window, out);
+                window.clear();
             }
         }
     }
 
     @Override
     public void row(PackedRow row) {
-        rows.add(row);
+        arrays[count] = row.bytes;
+        starts[count] = row.start;
+        cells[count++] = row.cell;
     }
 
     @Override
     public void deleteRows(Span span) {
         erased.add(span);
-        rows.removeIf(row -> !row.isBefore(span.start()) && row.isBefore(span.end()));
+        int before = count;
+        count = 0;
+        for (int i = 0; i < before; i++) {
+            PackedRow row = get(i);
+            if (row.isBefore(span.start()) || !row.isBefore(span.end())) {
+                row(row);
+            }
+        }
     }
 
     @Override
     public void setRecord(long id, byte @Nullable [] value) {
         records.put(id, Optional.ofNullable(value));
+    }
+
+    private PackedRow get(int number) {
+        return PackedRow.at(arrays[number], starts[number]);
+    }
+
+    private static void writeLastOfEach(List<PackedRow> rows, RunWriter out) throws IOException {
+        // The sort is stable, so the changes of one row stay in order.
+        rows.sort(null);
+        for (int i = 0; i < rows.size(); i++) {
+            if (i + 1 == rows.size() || rows.get(i).compareTo(rows.get(i + 1)) != 0) {
+                out.add(rows.get(i));
+            }
+        }
     }
 }

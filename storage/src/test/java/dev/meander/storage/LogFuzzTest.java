@@ -66,7 +66,7 @@ public class LogFuzzTest {
         }
         List<byte[]> read;
         try {
-            read = MemoryLog.read(sectors.array()).batches();
+            read = MemoryLog.read(log.copy()).batches();
         } catch (DamagedDiskException expected) {
             return;
         }

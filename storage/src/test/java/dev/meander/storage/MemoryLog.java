@@ -34,6 +34,8 @@ final class MemoryLog {
     }
 
     byte[] copy() {
-        return sectors.array().clone();
+        byte[] bytes = new byte[sectors.capacity()];
+        sectors.get(0, bytes);
+        return bytes;
     }
 }

@@ -46,7 +46,8 @@ final class Model {
 
     /** Few enough keys that they repeat, within a checkpoint and across them. */
     Key key() {
-        return new Key((long) random.nextInt(8) << Key.FACE_SHIFT | random.nextInt(100), random.nextInt(3));
+        long cell = (random.nextLong(8) << Key.FACE_SHIFT) | (random.nextLong(20) << (random.nextInt(5) * 4));
+        return new Key(cell, random.nextInt(3));
     }
 
     Span span() {
@@ -59,7 +60,7 @@ final class Model {
         Changes changes = new Changes();
         for (int i = 0; i < count; i++) {
             int kind = random.nextInt(1000);
-            long record = random.nextInt(20) - 10;
+            long record = random.nextLong(20) - 10;
             if (kind < 2) {
                 Span span = span();
                 changes.deleteRows(span);

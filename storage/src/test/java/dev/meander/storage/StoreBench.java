@@ -75,7 +75,7 @@ final class StoreBench {
     }
 
     private void change(Changes changes, int item, boolean move) {
-        long hash = item * 0x9E3779B97F4A7C15L >>> 1;
+        long hash = (item * 0x9E3779B97F4A7C15L) >>> 1;
         byte[] name = ByteBuffer.allocate(18).putInt(14, item).array();
         if (move) {
             changes.deleteRow(new Key(cells[item], hash), name);
