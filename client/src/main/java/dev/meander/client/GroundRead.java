@@ -206,7 +206,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
             lastRefusal = failure.getMessage();
         }
         switch (failure.getCode()) {
-            case INVALID, TOO_LARGE, UNAUTHORIZED -> fail(MeanderException.of(failure));
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OUTLASTED -> fail(MeanderException.of(failure));
             case OVERLOADED -> {
                 ask.peer.reportLoad(100);
                 exclude(ask.peer);

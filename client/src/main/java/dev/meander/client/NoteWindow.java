@@ -15,6 +15,9 @@ final class NoteWindow {
     private static final double DRIFT = 1.02;
 
     private static final long MIN_SLACK_NANOS = 20_000_000;
+    /** The usual delay stays high for a while after an outage, and a window past the retention is refused. */
+    private static final long MAX_FIRST_SLACK_NANOS = 200_000_000;
+
     private static final int MAX_MISSES = 3;
 
     enum Verdict {
@@ -36,7 +39,7 @@ final class NoteWindow {
 
     NoteWindow(Loop loop, HedgeDelay usualDelay) {
         this.loop = loop;
-        this.slackNanos = Math.max(MIN_SLACK_NANOS, 4 * usualDelay.nanos());
+        this.slackNanos = Math.max(MIN_SLACK_NANOS, Math.min(MAX_FIRST_SLACK_NANOS, 4 * usualDelay.nanos()));
     }
 
     /** With no reply used and none awaited, the query may as well have begun now. */

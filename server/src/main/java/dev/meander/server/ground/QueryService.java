@@ -94,7 +94,7 @@ public final class QueryService {
             for (Replica replica : ground.used()) {
                 if (windowNanos > replica.retentionNanos() * USABLE_RETENTION) {
                     return Wire.failed(
-                            Failure.Code.UNAVAILABLE,
+                            Failure.Code.OUTLASTED,
                             "the query has run for longer than range " + replica.id() + " keeps its notes of moves");
                 }
             }
