@@ -298,6 +298,7 @@ final class HomeLeader {
             Change current = requireNonNull(change);
             switch (result) {
                 case ARRIVED -> {
+                    state.markArrived(name);
                     services.counters().count(MOVES_ACROSS_RANGES);
                     ground.send(current.toBuilder().clearArrive().clearValue().build(), this);
                 }
@@ -308,6 +309,7 @@ final class HomeLeader {
                     flushSoon();
                 }
                 case DONE -> {
+                    state.markArrived(name);
                     done.add(place());
                     finish(WriteResult.newBuilder()
                             .setVersion(current.getVersion())

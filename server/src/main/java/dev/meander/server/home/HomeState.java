@@ -19,9 +19,11 @@ import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ public final class HomeState implements RangeState {
     private Span span;
     private @Nullable HomeTable table;
     private final Map<ItemName, Change> pending = new LinkedHashMap<>();
+    /** The pending changes that this replica, as leader, has seen arrive. Not replicated. */
+    private final Set<ItemName> arrived = new HashSet<>();
     private long items;
     private long bytes;
     private long highestVersion;
@@ -65,6 +69,17 @@ public final class HomeState implements RangeState {
         return pending;
     }
 
+    void markArrived(ItemName name) {
+        arrived.add(name);
+    }
+
+    /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. */
+    @Nullable
+    Change arrived(byte[] name) {
+        ItemName item = arrived.isEmpty() ? null : new ItemName(name);
+        return item != null && arrived.contains(item) ? pending.get(item) : null;
+    }
+
     long highestVersion() {
         return highestVersion;
     }
@@ -78,9 +93,12 @@ public final class HomeState implements RangeState {
         }
         HomeBatch batch = command.getHome();
         for (Place done : batch.getDoneList()) {
-            pending.computeIfPresent(
-                    ItemName.of(done.getName()),
-                    (name, change) -> change.getVersion() == done.getVersion() ? null : change);
+            ItemName name = ItemName.of(done.getName());
+            Change change = pending.get(name);
+            if (change != null && change.getVersion() == done.getVersion()) {
+                pending.remove(name);
+                arrived.remove(name);
+            }
         }
         List<Decision> decisions = new ArrayList<>(batch.getAgainCount() + batch.getWritesCount());
         for (Place again : batch.getAgainList()) {
@@ -287,6 +305,7 @@ public final class HomeState implements RangeState {
         HomeState right = new HomeState(new Span(from, span.end()), meta);
         right.table = moved;
         pending.keySet().removeAll(right.pending.keySet());
+        arrived.retainAll(pending.keySet());
         items -= totals[0];
         bytes -= totals[1];
         span = new Span(span.start(), from);

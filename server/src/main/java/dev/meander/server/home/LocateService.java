@@ -78,7 +78,7 @@ public final class LocateService {
         if (!row.exists()) {
             return;
         }
-        Change pending = state.pending().isEmpty() ? null : state.pending().get(new ItemName(name));
+        Change pending = state.arrived(name);
         if (pending == null) {
             reply.addPlaces(Place.newBuilder()
                     .setName(UnsafeByteOperations.unsafeWrap(name))
