@@ -13,6 +13,13 @@
       <groupId>dev.meander</groupId>
       <artifactId>meander-server</artifactId>
       <version>${project.version}</version>
+      <exclusions>
+        <!-- No real disk is ever opened. -->
+        <exclusion>
+          <groupId>org.rocksdb</groupId>
+          <artifactId>rocksdbjni</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.meander</groupId>
@@ -20,4 +27,39 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <profiles>
+    <!-- target/simulator.jar, with all that it needs: see ./simulate -->
+    <profile>
+      <id>simulator</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-assembly-plugin</artifactId>
+            <version>3.8.0</version>
+            <configuration>
+              <finalName>simulator</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <descriptorRefs>
+                <descriptorRef>jar-with-dependencies</descriptorRef>
+              </descriptorRefs>
+              <archive>
+                <manifest>
+                  <mainClass>dev.meander.sim.Main</mainClass>
+                </manifest>
+              </archive>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -8,7 +8,9 @@ import dev.meander.server.config.Setting;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.world.World;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,7 +39,10 @@ record Profile(
 
     static Profile draw(World world) {
         double faultShare = world.pick(List.of(0.0, 0.1, 0.1, 0.2, 0.2, 0.2, 0.3, 0.3, 0.5, 0.8));
-        List<Fault> faults = some(world, Fault.values(), faultShare);
+        List<Fault> faults = new ArrayList<>(some(world, Fault.values(), faultShare));
+        if (faults.contains(Fault.AMBUSH) || world.chance(faultShare)) {
+            faults.addAll(Collections.nCopies(3, Fault.AMBUSH));
+        }
         return new Profile(
                 world.pick(List.of(3, 4, 4, 5, 6, 6, 7)),
                 world.pick(List.of(0, 3, 3)),
@@ -49,7 +54,7 @@ record Profile(
                 some(world, Meddler.Kind.values(), 0.7),
                 world.between(30 * MILLIS, 2 * SECONDS),
                 faults,
-                world.between(200 * MILLIS, 4 * SECONDS),
+                world.between(100 * MILLIS, 3 * SECONDS),
                 world.between(500 * MILLIS, 15 * SECONDS),
                 world.chance(0.85),
                 world.between(8 * SECONDS, 30 * SECONDS));
@@ -64,14 +69,14 @@ record Profile(
         Map<String, String> settings = new TreeMap<>();
         for (Bend bend : List.of(
                 new Bend(Setting.RANGE_MAX_ITEMS, 0.8, 6, 100),
-                new Bend(Setting.RANGE_HOT_WRITES, 0.15, 5, 100),
+                new Bend(Setting.RANGE_HOT_WRITES, 0.3, 2, 50),
                 new Bend(Setting.FOLLOWER_READS, 0.15, 0, 0),
                 new Bend(Setting.ELECTION_TICKS, 0.3, 3, 10),
                 new Bend(Setting.LOG_KEEP_BYTES, 0.6, 1, 20_000),
                 new Bend(Setting.LEASE_MS, 0.5, 400, 3000),
-                new Bend(Setting.RETENTION_MS, 0.7, 1000, 10_000),
+                new Bend(Setting.RETENTION_MS, 0.8, calm ? 5000 : 1000, 8000),
                 new Bend(Setting.CHECKPOINT_MS, 0.5, 30, 2000),
-                new Bend(Setting.MEMORY_MB, 0.2, 1, 1),
+                new Bend(Setting.MEMORY_MB, 0.08, 1, 1),
                 new Bend(Setting.SNAPSHOT_CHUNK_BYTES, 0.6, 64, 8192),
                 new Bend(Setting.WRITES_MAX_PENDING, calm ? 0 : 0.1, 2, 100),
                 new Bend(Setting.REPAIR_MS, 0.7, 1000, 15_000),

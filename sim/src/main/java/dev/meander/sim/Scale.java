@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes a large cluster through its worst moments, and measures what each costs a server. */
-public final class Scale {
+final class Scale {
     private static final int RANGE_MAX_ITEMS = 8;
     private static final int ITEMS_PER_RANGE = 4;
     /** Each client holds the whole map, so only so many fit in one JVM at a time. */
@@ -50,14 +50,6 @@ public final class Scale {
         this.towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 10_000, 0))
                 .limit(servers)
                 .toList();
-    }
-
-    public static void main(String[] args) {
-        if (!String.join(" ", args).matches("\\d{1,5} \\d{1,6} \\d{1,6}")) {
-            System.err.println("usage: SERVERS RANGES CLIENTS");
-            System.exit(2);
-        }
-        run(Integer.parseInt(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]), System.out);
     }
 
     static List<Meter.Reading> run(int servers, int ranges, int clients, PrintStream out) {

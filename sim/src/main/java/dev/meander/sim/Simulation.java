@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
 import dev.meander.client.ClientOptions;
+import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Meddler;
@@ -16,6 +17,7 @@ import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,8 @@ public final class Simulation {
             forbidFailures();
             routing.start();
         }
-        Workload workload = new Workload(world, cluster.clients.stream().toList());
+        Workload workload = new Workload(
+                world, List.copyOf(cluster.clients), profile.settings().containsKey(Setting.MEMORY_MB.key));
         Meddler meddler = new Meddler(cluster, profile.orders(), workload::groundKey, profile.orderGapNanos());
         Nemesis nemesis = new Nemesis(cluster, meddler, workload.towns(), profile.longestFaultNanos());
         workload.start();

@@ -79,7 +79,7 @@ class FaultScenarioTest {
         Stage stage = new Stage(seed, 3, Map.of());
         DiskImage copy = stage.cluster.machines.get(1).drive.image.copy();
         assertThat(forgetWhileTheOtherHolderIsAway(stage, machine -> machine.restore(copy)))
-                .containsKey("old-disk-rebuilt");
+                .containsKey("disk.given-up");
     }
 
     @ParameterizedTest

@@ -63,7 +63,7 @@ class RebalancingScenarioTest {
         meddler.stop();
         stage.cluster.network.setWeather(Weather.FAIR);
         Map<String, Long> counts = stage.finish();
-        assertThat(counts.get("fetches")).isPositive();
+        assertThat(counts.get("read.chased")).isPositive();
         assertThat(counts.get("replica_moves")).isGreaterThan(5);
     }
 

@@ -1,8 +1,8 @@
 package dev.meander.sim.check;
 
-import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2Point;
+import dev.meander.geo.Geo;
 
 /** A position in degrees, and the same as a unit vector. */
 public record Point(double lat, double lon, S2Point vector) {
@@ -20,9 +20,9 @@ public record Point(double lat, double lon, S2Point vector) {
         return lat == otherLat && lon == otherLon;
     }
 
-    /** The cell of its ground key. */
+    /** The cell of its ground key, for aiming splits and faults. No check of an answer rests on it. */
     public long cell() {
-        return S2CellId.fromPoint(vector).id() >>> 1;
+        return Geo.cell(lat, lon);
     }
 
     @Override

@@ -11,8 +11,12 @@ public enum Fault {
     PAUSE,
     /** A pause in the middle of a task. */
     STUMBLE,
+    /** A server loses power, pauses or is cut off just as it takes part in a rare step. */
+    AMBUSH,
     /** One server is cut off from the others, and perhaps from the clients. */
     ISOLATION,
+    /** Two servers cannot reach each other, while all others reach both. */
+    BROKEN_PAIR,
     PARTITION,
     ONE_WAY_PARTITION,
     LAG,

@@ -28,8 +28,8 @@ public final class Machine {
     private NodeConfig config;
     private @Nullable Running running;
     private int outages = 1;
-    /** Whether its disk has gone back in time, which alone entitles the server to give it up. */
-    private boolean rolledBack;
+    /** A server may give up its disk only if that has gone back in time, or has been drained. */
+    boolean mayRebuild;
 
     /** Starts out stopped. */
     Machine(World world, SimNetwork network, Computer computer, NodeConfig config) {
@@ -111,13 +111,13 @@ public final class Machine {
     /** Only while it is stopped. */
     public void wipe() {
         drive.image = new DiskImage();
-        rolledBack = false;
+        mayRebuild = false;
     }
 
     /** Only while it is stopped. */
     public void restore(DiskImage copy) {
         drive.image = copy;
-        rolledBack = true;
+        mayRebuild = true;
     }
 
     @Override
@@ -137,10 +137,10 @@ public final class Machine {
             if (!loop.alive()) {
                 return;
             }
-            if (!rolledBack) {
+            if (!mayRebuild) {
                 throw new Violation("sound disk given up", computer + ": " + reason);
             }
-            world.count("old-disk-rebuilt");
+            world.count("disk.given-up");
             stop(false);
             wipe();
             world.after(world.between(10 * MILLIS, 2 * SECONDS), Machine.this::start);

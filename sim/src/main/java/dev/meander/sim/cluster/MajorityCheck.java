@@ -7,6 +7,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.server.config.Setting;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
@@ -107,7 +108,10 @@ public final class MajorityCheck {
     }
 
     private void expectUnavailable(String call, @Nullable MeanderException error) {
-        if (error == null || error.code() != ErrorCode.UNAVAILABLE) {
+        // With the limit turned down, the writes that are stuck can fill a server.
+        boolean cramped = cluster.settings.get(Setting.WRITES_MAX_PENDING) < Setting.WRITES_MAX_PENDING.byDefault;
+        if (error == null
+                || !(error.code() == ErrorCode.UNAVAILABLE || (cramped && error.code() == ErrorCode.OVERLOADED))) {
             String got = error == null ? "succeeded" : "got " + error.code() + ": " + error.getMessage();
             throw new Violation("lost majority", call + " " + got + cluster.describe());
         }

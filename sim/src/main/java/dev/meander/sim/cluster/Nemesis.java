@@ -63,6 +63,9 @@ public final class Nemesis {
             case PAUSE -> pause(anyProcess(victim));
             case STUMBLE -> anyProcess(victim).stumble(world.between(MILLIS, longestNanos));
             case ISOLATION -> later(isolate(victim, world.chance(0.3)));
+            case AMBUSH -> ambush();
+            case BROKEN_PAIR ->
+                later(network.separate(List.of(victim.computer), List.of(world.pick(cluster.machines).computer)));
             case PARTITION, ONE_WAY_PARTITION -> partition(fault == Fault.PARTITION, victim);
             case LAG -> lag(world.pick(cluster.computers()), world.between(2 * MILLIS, 500 * MILLIS));
             case RESETS -> network.resetLinks(world.random().nextDouble());
@@ -131,6 +134,18 @@ public final class Nemesis {
     private void pause(SimLoop loop) {
         loop.pause();
         later(loop::resume);
+    }
+
+    private void ambush() {
+        later(Ambush.lay(cluster, machine -> {
+            world.count("fault.ambush-sprung");
+            world.trace(() -> "FAULT ambush of " + machine);
+            switch (world.random().nextInt(3)) {
+                case 0 -> stop(machine, true);
+                case 1 -> pause(machine.loop());
+                default -> later(isolate(machine, false));
+            }
+        }));
     }
 
     private Runnable isolate(Machine victim, boolean fromClients) {
@@ -240,6 +255,7 @@ public final class Nemesis {
 
     private void drain(Machine victim) {
         shrunk = true;
+        victim.mayRebuild = true;
         SimClient client = world.pick(cluster.clients);
         ControlRequest request = ControlRequest.newBuilder()
                 .setDrain(DrainRequest.newBuilder().setName(victim.toString()))

@@ -107,7 +107,7 @@ public final class SimClient {
             Reading reading = new Reading(question, pace, done);
             world.trace(() -> computer + " begins " + question);
             switch (question.kind()) {
-                case SEARCH -> reading.once(client.search(toSearch(question)), Answer::hits);
+                case SEARCH -> reading.once(client.search(toSearch(question)), this::hits);
                 case STREAM -> reading.pages(client.stream(toSearch(question)), Answer::hits);
                 case EXPORT -> reading.pages(client.export(question.layers()), SimClient::withoutDistance);
                 case COUNT -> await(client.count(toSearch(question)), reading::counted);
@@ -138,6 +138,11 @@ public final class SimClient {
             throw new Violation("liveness", "a call of " + computer + " never ended");
         }
         return result.getFirst();
+    }
+
+    private List<Hit> hits(Answer answer) {
+        world.count("read.chased", answer.explain().chases());
+        return answer.hits();
     }
 
     private void begin(Runnable call) {

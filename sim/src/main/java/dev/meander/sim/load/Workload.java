@@ -35,19 +35,20 @@ public final class Workload {
     private final List<Resident> bouncers = new ArrayList<>();
     private final List<Resident> drifters = new ArrayList<>();
     private final Map<Name, Long> versions = new HashMap<>();
-    private final long maxPadding;
+    private final int maxPadding;
     private final long restNanos;
     private boolean stopped;
 
-    public Workload(World world, List<SimClient> clients) {
+    /** Large values make a server with little memory evict ranges. */
+    public Workload(World world, List<SimClient> clients, boolean largeValues) {
         this.world = world;
         this.clients = clients;
         this.towns = Stream.generate(() -> Town.random(world))
                 .limit(world.between(1, 3))
                 .toList();
-        this.maxPadding = world.chance(0.1) ? 40_000 : 100;
+        this.maxPadding = largeValues ? 60_000 : 100;
         this.restNanos = world.between(60 * MILLIS, 500 * MILLIS);
-        populate(new ArrayList<>(), "s", world.between(5, 120));
+        populate(new ArrayList<>(), "s", world.between(5, largeValues ? 120 : 250));
         populate(bouncers, "b", world.between(1, 16));
         populate(drifters, "d", world.between(1, 16));
     }
@@ -133,7 +134,7 @@ public final class Workload {
     }
 
     private int padding() {
-        return (int) world.between(1, maxPadding);
+        return world.random().nextInt(maxPadding);
     }
 
     private void read(SimClient client) {

@@ -93,8 +93,10 @@ public final class SimNetwork {
         links.stream().filter(link -> link.loop == loop).toList().forEach(SimLink::reset);
     }
 
-    public void tap(Tap tap) {
+    /** The tap listens until the result is run, which must not be from inside a tap. */
+    public Runnable tap(Tap tap) {
         taps.add(tap);
+        return () -> taps.remove(tap);
     }
 
     public Weather weather() {

@@ -1,0 +1,52 @@
+package dev.meander.sim;
+
+import java.io.BufferedOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+
+/** The simulator's command line. */
+public final class Main {
+    private static final String USAGE = """
+            usage: run FIRST COUNT               runs COUNT seeds on all cores, and prints failures and counts
+                   replay SEED                   prints every message, call and fault of one seed
+                   scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server""";
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        String command = String.join(" ", args);
+        if (command.matches("run \\d{1,18} \\d{1,9}")) {
+            System.exit(report(Long.parseLong(args[1]), Long.parseLong(args[2])) ? 0 : 1);
+        } else if (command.matches("replay \\d{1,18}")) {
+            System.exit(replay(Long.parseLong(args[1])) ? 0 : 1);
+        } else if (command.matches("scale( \\d{1,6}){3}")) {
+            Scale.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]), System.out);
+        } else {
+            System.err.println(USAGE);
+            System.exit(2);
+        }
+    }
+
+    private static boolean report(long first, long count) {
+        long start = System.nanoTime();
+        Seeds.Summary summary = Seeds.run(first, count, result -> System.out.println(Seeds.headline(result)));
+        System.out.printf("%-36s %14s %8s%n", "what", "times", "runs");
+        summary.totals.forEach(
+                (name, total) -> System.out.printf("%-36s %14d %8d%n", name, total, summary.runs.get(name)));
+        System.out.printf(
+                "%d seeds from %d in %.0f s: %d failed%n",
+                count, first, (System.nanoTime() - start) / 1e9, summary.failures.size());
+        return summary.failures.isEmpty();
+    }
+
+    private static boolean replay(long seed) {
+        PrintStream out = new PrintStream(new BufferedOutputStream(System.out), false, StandardCharsets.UTF_8);
+        Simulation.Result result = Simulation.run(seed, out);
+        out.println(result.counts());
+        if (result.failure() != null) {
+            result.failure().printStackTrace(out);
+        }
+        out.flush();
+        return result.failure() == null;
+    }
+}
