@@ -3,29 +3,33 @@ package dev.meander.storage;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a span of several runs in order, giving the newest change of each row that no newer run has erased. */
 final class MergedRows {
     private static final PackedRow NO_ROW = PackedRow.at(new byte[PackedRow.HEADER_BYTES], 0);
 
-    private final PriorityQueue<Cursor> others = new PriorityQueue<>();
     private final SpanSet erased = new SpanSet();
 
-    /** Kept out of the queue, since the oldest run often gives many rows in a row. */
-    private @Nullable Cursor current;
+    // A binary heap. PriorityQueue cannot replace its top, and took twice the comparisons.
+    private final Cursor[] heap;
+    private int size;
 
     /** The runs go from oldest to newest. */
     MergedRows(List<Run> runs, Span span) {
         SpanSet visible = new SpanSet(List.of(span));
-        int age = 0;
+        heap = new Cursor[runs.size()];
         for (Run run : runs.reversed()) {
-            requeue(new Cursor(run, age++, visible.spans()));
+            Cursor cursor = new Cursor(run, size, visible.spans());
+            if (cursor.nextSpan() && cursor.advance()) {
+                heap[size++] = cursor;
+            }
             run.erased.forEach(visible::remove);
             run.erased.forEach(erased::add);
         }
+        Arrays.sort(heap, 0, size);
     }
 
     /** All that the runs erase in older ones. */
@@ -36,28 +40,29 @@ final class MergedRows {
     /** Deletions too. The row's bytes last until the next call. */
     @Nullable
     PackedRow next() {
-        Cursor first = current;
-        if (first == null || !first.advance()) {
-            first = others.poll();
-        } else if (!others.isEmpty() && others.element().compareTo(first) < 0) {
-            Cursor passed = first;
-            first = others.remove();
-            others.add(passed);
-        }
-        current = first;
-        if (first == null) {
+        if (size == 0) {
             return null;
         }
-        while (!others.isEmpty() && others.element().row.compareTo(first.row) == 0) {
-            requeue(others.remove());
-        }
-        return first.row;
+        PackedRow newest = heap[0].row;
+        do {
+            siftDown(heap[0].advance() ? heap[0] : heap[--size]);
+        } while (size > 0 && heap[0].cell == newest.cell && heap[0].row.compareTo(newest) == 0);
+        return newest;
     }
 
-    private void requeue(Cursor cursor) {
-        if (cursor.advance()) {
-            others.add(cursor);
+    private void siftDown(Cursor top) {
+        int at = 0;
+        for (int child = 1; child < size; child = 2 * at + 1) {
+            if (child + 1 < size && heap[child + 1].compareTo(heap[child]) < 0) {
+                child++;
+            }
+            if (top.compareTo(heap[child]) <= 0) {
+                break;
+            }
+            heap[at] = heap[child];
+            at = child;
         }
+        heap[at] = top;
     }
 
     private static final class Cursor implements Comparable<Cursor> {
@@ -69,9 +74,11 @@ final class MergedRows {
         Key end = Key.FIRST;
         int nextBlock;
         byte[] block = {};
+        byte[] spare = {};
         int blockBytes;
         int at;
         PackedRow row = NO_ROW;
+        long cell;
 
         Cursor(Run run, int age, List<Span> visible) {
             this.run = run;
@@ -79,16 +86,15 @@ final class MergedRows {
             this.visible = visible;
         }
 
+        /** The row that it leaves stays intact until the next call. */
         boolean advance() {
-            if (span < 0 && !nextSpan()) {
-                return false;
-            }
             while (at < blockBytes || readBlock()) {
                 PackedRow candidate = PackedRow.at(block, at);
                 if (candidate.isBefore(end)) {
                     at = candidate.end();
                     if (!candidate.isBefore(start)) {
                         row = candidate;
+                        cell = candidate.cell;
                         return true;
                     }
                 } else if (!nextSpan()) {
@@ -98,7 +104,7 @@ final class MergedRows {
             return false;
         }
 
-        private boolean nextSpan() {
+        boolean nextSpan() {
             if (++span == visible.size()) {
                 return false;
             }
@@ -116,6 +122,10 @@ final class MergedRows {
             if (nextBlock == run.blocks) {
                 return false;
             }
+            if (block == row.bytes) {
+                block = spare;
+                spare = row.bytes;
+            }
             blockBytes = run.blockBytes(nextBlock);
             if (block.length < blockBytes) {
                 block = new byte[blockBytes + 2048];
@@ -127,7 +137,7 @@ final class MergedRows {
 
         @Override
         public int compareTo(Cursor other) {
-            int order = row.compareTo(other.row);
+            int order = cell != other.cell ? Long.compare(cell, other.cell) : row.compareTo(other.row);
             return order != 0 ? order : Integer.compare(age, other.age);
         }
     }
