@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nIn a checkout, also: test, lint, release. Any command explains itself with --help.",
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             ItemCommands.Put.class,
             ItemCommands.Get.class,

@@ -2,7 +2,9 @@ package dev.meander.cli;
 
 import static dev.meander.cli.Terminal.number;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import dev.meander.gateway.json.Json;
 import dev.meander.wire.ClusterStatus;
 import java.util.List;
@@ -14,10 +16,20 @@ final class StatusCommand extends ClientCommand {
     @Option(names = "--ranges", description = "List every range too.")
     private boolean ranges;
 
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "Wait up to this long for the cluster to have no problem, and fail if it still has.")
+    private int waitSeconds;
+
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         ClusterStatus status;
         try (MeanderClient client = cluster.connect()) {
+            long startNanos = System.nanoTime();
+            while (System.nanoTime() - startNanos < waitSeconds * 1e9 && !isHealthy(client)) {
+                Thread.sleep(200);
+            }
             status = client.status();
         }
         if (json) {
@@ -25,10 +37,25 @@ final class StatusCommand extends ClientCommand {
         } else {
             print(status);
         }
-        return status.getServing() ? Exit.OK : Exit.UNAVAILABLE;
+        return (waitSeconds > 0 ? isHealthy(status) : status.getServing()) ? Exit.OK : Exit.UNAVAILABLE;
     }
 
-    static long items(ClusterStatus status) {
+    private static boolean isHealthy(MeanderClient client) {
+        try {
+            return isHealthy(client.status());
+        } catch (MeanderException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static boolean isHealthy(ClusterStatus status) {
+        return status.getServing() && status.getProblemsCount() == 0;
+    }
+
+    private static long items(ClusterStatus status) {
         return status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("ground"))
                 .mapToLong(ClusterStatus.Range::getItems)

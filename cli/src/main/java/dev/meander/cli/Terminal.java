@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import picocli.CommandLine.Help.Ansi.Style;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -60,6 +61,13 @@ record Terminal(InputStream in, OutputStream out, PrintStream err, boolean inter
     /** Tells the user something that is no result. */
     void say(String line) {
         err.println((interactive ? "\r\033[K" : "") + line);
+    }
+
+    /** @param styles as picocli names them, such as {@code bold,green} */
+    String styled(String styles, String text) {
+        return interactive && System.getenv("NO_COLOR") == null
+                ? Style.on(Style.parse(styles)) + text + Style.reset.on()
+                : text;
     }
 
     static String number(long count) {

@@ -9,6 +9,7 @@ import dev.meander.storage.DamagedDiskException;
 import dev.meander.storage.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,7 +17,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One life of a node on real sockets and a real disk: from its start until it is stopped, refused or rebuilt. */
 final class RunningNode implements Node.Owner, AutoCloseable {
@@ -28,6 +32,8 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     record End(Fate fate, String reason) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+    private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(15);
     private static final long HAND_OVER_SECONDS = 10;
 
     final NettyRuntime runtime;
@@ -91,6 +97,15 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         } catch (RejectedExecutionException closed) {
             return Optional.empty();
         }
+    }
+
+    /** Logs the complaint now and then while it waits. False if its life ended first. */
+    boolean await(Predicate<Node> condition, String complaint) {
+        while (!Starting.poll(
+                COMPLAIN_EVERY, () -> ended.isDone() || ask(condition::test).orElse(false))) {
+            LOG.warn("{}", complaint);
+        }
+        return !ended.isDone();
     }
 
     /** Hands leaders and leases to other servers, and then ends. */

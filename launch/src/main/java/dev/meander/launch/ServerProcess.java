@@ -1,10 +1,10 @@
 package dev.meander.launch;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.launch.MetricsServer.Reading;
 import dev.meander.launch.RunningNode.End;
 import dev.meander.launch.RunningNode.Fate;
 import dev.meander.net.Security;
+import dev.meander.server.Node;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Settings;
 import dev.meander.storage.FileDisk;
@@ -161,13 +161,16 @@ public final class ServerProcess extends Daemon {
     }
 
     private void awaitCluster(RunningNode node) throws IOException {
-        while (!node.ended.isDone()) {
-            if (node.ask(running -> running.host().cluster() != 0).orElse(false)) {
-                Founding.markJoined(dir);
-                return;
-            }
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        if (node.await(running -> running.host().cluster() != 0, "Not in a cluster yet: waiting for one of " + join)) {
+            Founding.markJoined(dir);
         }
+        if (node.await(ServerProcess::isReady, "Waiting for other servers to confirm that this disk is current")) {
+            log.info("Ready, {} ms after its start", uptime());
+        }
+    }
+
+    private static boolean isReady(Node node) {
+        return node.host().confirmed() && node.host().cluster() != 0;
     }
 
     private Optional<Reading> read() {
@@ -176,9 +179,7 @@ public final class ServerProcess extends Daemon {
             // Reading a large disk back is slow, but healthy.
             return Optional.of(new Reading(false, Map.of()));
         }
-        return node.ask(running -> new Reading(
-                !stopping && running.host().confirmed() && running.host().cluster() != 0,
-                Map.copyOf(running.counters())));
+        return node.ask(running -> new Reading(!stopping && isReady(running), Map.copyOf(running.counters())));
     }
 
     private NodeConfig config(boolean found) {

@@ -1,0 +1,181 @@
+package dev.meander.cli;
+
+import static dev.meander.cli.Run.meander;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.launch.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The everyday commands, against one real server. Each test keeps to a layer of its own. */
+class CommandsTest {
+    @TempDir
+    static Path dir;
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.create(dir.resolve("cluster"), 1, 0, Map.of(), true);
+        cluster.start();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.kill();
+    }
+
+    private static Run in(String layer, Object... args) {
+        return meander(Stream.concat(Stream.of(args), Stream.of("--layer", layer, "--cluster", cluster.dir()))
+                .toArray());
+    }
+
+    @Test
+    void twoRidersOneBike() {
+        String version = in("bikes", "put", "@b1", -33.5, -70.25, "free", "--if-absent", "--json")
+                .ok()
+                .json()
+                .get("version")
+                .asString();
+        in("bikes", "put", "@b1", 0, 0, "--if-absent").exits(Exit.CONFLICT, "exists");
+        in("bikes", "put", "@b1", -33.5, -70.25, "ann", "--if-version", version).ok();
+        Run late = in("bikes", "put", "@b1", -33.5, -70.25, "bob", "--if-version", version, "--json");
+        assertThat(late.exits(Exit.CONFLICT, "").json().at("/error/code").asString())
+                .isEqualTo("conflict");
+        assertThat(in("bikes", "get", "@b1", "--raw").ok().out()).isEqualTo("ann");
+        assertThat(in("bikes", "delete", "@b1", "--json").ok().out()).isEqualTo("{\"deleted\":true}\n");
+        in("bikes", "get", "@b1").exits(Exit.NOT_FOUND, "no item bikes/@b1");
+    }
+
+    @Test
+    void searchesCrossTheAntimeridian() {
+        in("buoys", "put", "east", -17, 179.99, "a\033[2J\nb").ok();
+        in("buoys", "put", "west", -17, -179.995).ok();
+        in("buoys", "put", "far", -17, 170).ok();
+        JsonNode near = in("buoys", "near", -17, 180, "2km", "--sort", "--explain", "--json")
+                .ok()
+                .json();
+        assertThat(near.get("items").findValuesAsString("id")).containsExactly("west", "east");
+        assertThat(near.at("/explain/servers").toString()).isEqualTo("[\"n1\"]");
+        assertThat(in("buoys", "near", -17, 179.99, 0).ok().out())
+                .isEqualTo("buoys\teast\t-17.0\t179.99\t0.0 m\ta\\x1b[2J\\nb\n");
+        assertThat(in("buoys", "box", -18, 175, -16, -175, "--count").ok().out())
+                .isEqualTo("2\n");
+        JsonNode feature = in("buoys", "near", -17, 171, "900mi", "--limit", 1, "--no-values", "--geojson")
+                .ok()
+                .json()
+                .at("/features/0");
+        assertThat(feature.at("/geometry/coordinates/0").asDouble()).isEqualTo(170);
+        assertThat(feature.get("properties").has("value")).isFalse();
+    }
+
+    @Test
+    void anImportReportsBadRowsAndKeepsTheLastOfAnId() {
+        byte[] file = "Shops\nID;Lng;Latitude;value\na;1,5;2;old\nb;x;2;\na;3,5;4;new\n".getBytes(UTF_8);
+        for (int time = 0; time < 2; time++) {
+            JsonNode result = Run.withInput(file, "import", "-", "-l", "shops", "--json", "--cluster", cluster.dir())
+                    .exits(Exit.BAD_ROWS, "line 4: the longitude \"x\"")
+                    .json();
+            assertThat(result.get("bad_rows").asInt()).isEqualTo(1);
+            assertThat(in("shops", "export").ok().out()).isEqualTo("layer,id,lat,lon,value\nshops,a,4.0,3.5,new\n");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.csv", "a.tsv.gz", "a.geojson", "a.jsonl"})
+    void aBackupRestoresEveryByte(String name) {
+        Path backup = dir.resolve(name);
+        Run.withInput(
+                        new byte[] {0, -1, '\r'},
+                        "put",
+                        "=1",
+                        90,
+                        180,
+                        "--value-file",
+                        "-",
+                        "-l",
+                        name,
+                        "--cluster",
+                        cluster.dir())
+                .ok();
+        in(name, "export", backup).ok();
+        in(name, "delete", "=1").ok();
+        meander("import", backup, "--cluster", cluster.dir()).ok();
+        assertThat(in(name, "get", "=1", "--json")
+                        .ok()
+                        .json()
+                        .get("value_base64")
+                        .asString())
+                .isEqualTo("AP8N");
+    }
+
+    @Test
+    void aFailedExportLeavesTheLastBackupAlone(@TempDir Path folder) throws IOException {
+        Path backup = Files.writeString(folder.resolve("backup.csv"), "the last one");
+        meander("export", backup, "--join", cluster.resp(), "--timeout", 0.5).exits(Exit.UNAVAILABLE, "");
+        assertThat(backup).hasContent("the last one");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "put a 90.1 0|latitude",
+                "put a 0 NaN|longitude",
+                "put a north 0|LAT",
+                "put a 0 0 --if-absent --if-version 1|only one of",
+                "near 0 0 -1|radius",
+                "near 0 0 far|radius",
+                "near 0 0 1 --limit 0|limit",
+                "box 10 0 -10 1|south"
+            })
+    void badInputNamesItsCause(String command, String cause) {
+        assertThat(in("bad", (Object[]) command.split(" ", -1))
+                        .exits(Exit.INVALID, cause)
+                        .out())
+                .isEmpty();
+    }
+
+    @Test
+    void mistakesAboutTheClusterSayWhatToDo() {
+        meander("status").exits(Exit.INVALID, "--cluster DIR");
+        meander("status", "--cluster", dir).exits(Exit.FAILED, "cluster start");
+        meander("cluster", "start-node", "n9", "--dir", cluster.dir()).exits(Exit.FAILED, "[n1]");
+        Path other = dir.resolve("other");
+        meander("cluster", "start", "--dir", other, "--set", "range.max=1").exits(Exit.INVALID, "range.max-items");
+        meander(
+                        "cluster",
+                        "start",
+                        "--dir",
+                        other,
+                        "--port",
+                        URI.create(cluster.http()).getPort())
+                .exits(Exit.FAILED, "--port");
+        assertThat(LocalCluster.exists(other)).isFalse();
+    }
+
+    @Test
+    void aServerServesMetricsAndHealth() throws IOException {
+        String base = "http://" + cluster.metricsAddress("n1");
+        for (String path : List.of("/healthz", "/readyz")) {
+            assertThat(URI.create(base + path).toURL().openStream()).hasContent("ok\n");
+        }
+        assertThat(URI.create(base + "/metrics").toURL().openStream())
+                .asString(UTF_8)
+                .contains("\nmeander_server_ready 1.0\n");
+    }
+}

@@ -1,0 +1,105 @@
+package dev.meander.cli;
+
+import static dev.meander.cli.Run.meander;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Servers started one by one, as on real machines. */
+@Timeout(120)
+class ServerCommandTest {
+    @TempDir
+    Path dir;
+
+    private final List<Process> started = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        started.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void aWipedFounderWithInitStillSetJoinsItsOldCluster() throws IOException, InterruptedException {
+        meander("credentials", dir.resolve("keys")).ok();
+        List<String> addresses = List.of(freeAddress(), freeAddress(), freeAddress());
+        String join = "--join=" + String.join(",", addresses);
+        String keys = "--credentials=" + dir.resolve("keys") + "/";
+        String[] founder = {"--listen=" + addresses.get(0), join, keys + "node", "--init"};
+        Process a = server("a", founder);
+        server("b", "--listen=" + addresses.get(1), join, keys + "node");
+        server("c", "--listen=" + addresses.get(2), join, keys + "node");
+        meander("status", "--wait=90", join, keys + "read").ok();
+        meander("put", "x", 1, 2, "kept", join, keys + "write").ok();
+        meander("put", "y", 1, 2, join, keys + "read").exits(Exit.UNAUTHORIZED, "");
+        meander("get", "x", join).exits(Exit.UNAUTHORIZED, "credentials");
+
+        a.destroy();
+        assertThat(a.waitFor()).isZero();
+        MoreFiles.deleteRecursively(dir.resolve("a"), RecursiveDeleteOption.ALLOW_INSECURE);
+        server("a", founder);
+        while (!Files.exists(dir.resolve("a/joined"))) {
+            Thread.sleep(100);
+        }
+        assertThat(dir.resolve("a.log")).content().contains("so this server joins it");
+        assertThat(meander("get", "x", "--raw", "--join=" + addresses.get(0), keys + "read")
+                        .ok()
+                        .out())
+                .isEqualTo("kept");
+    }
+
+    @Test
+    void aServerThatCannotRunSaysWhyAndEnds() throws IOException, InterruptedException {
+        assertEnds(server("open", "--init", "--listen=0.0.0.0:0"), "open", "--credentials");
+        assertEnds(server("alone", "--listen=" + freeAddress()), "alone", "--init");
+        server("twice", "--init", "--listen=" + freeAddress());
+        while (!Files.exists(dir.resolve("twice/joined"))) {
+            Thread.sleep(100);
+        }
+        assertEnds(server("twice", "--init", "--listen=" + freeAddress()), "twice", "in use");
+    }
+
+    private void assertEnds(Process server, String name, String saying) throws InterruptedException {
+        assertThat(server.waitFor(60, TimeUnit.SECONDS)).isTrue();
+        assertThat(server.exitValue()).isNotZero();
+        assertThat(dir.resolve(name + ".log")).content().contains(saying).doesNotContain("\tat ");
+    }
+
+    private Process server(String name, String... options) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "server",
+                "--name=" + name,
+                "--dir=" + dir.resolve(name)));
+        command.addAll(List.of(options));
+        started.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(dir.resolve(name + ".log").toFile()))
+                .start());
+        return started.getLast();
+    }
+
+    private static String freeAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + socket.getLocalPort();
+        }
+    }
+}
