@@ -17,11 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class GroundRead<W extends Routed> extends Operation {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final long ATTEMPT_NANOS = 3_000_000_000L;
-    /** Past either of these, asking another replica is no longer a hedge, and needs no budget. */
+    /** Past this silence, asking another replica is no longer a hedge, and needs no budget. */
     private static final long FAILOVER_SILENCE_NANOS = 200_000_000;
 
-    private static final long FAILOVER_AGE_NANOS = 1_000_000_000;
+    private static final long MAX_SLEEP_NANOS = 1_000_000_000;
     private static final long EXCLUSION_NANOS = 200_000_000;
     private static final long BULK_HEDGE_NANOS = 25_000_000;
 
@@ -89,7 +88,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
         if (hasEnded()) {
             return;
         }
-        paused = asks.isEmpty() && isPaused();
+        paused = isPaused() && asks.stream().allMatch(ask -> ask.overdue);
         if (paused) {
             return;
         }
@@ -97,7 +96,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
             giveUp(asks.isEmpty() ? lastRoute : asks.get(0).work.get(0).route());
             return;
         }
-        long wake = Math.min(readmitNanos, now + Math.min(nanosLeft(), FAILOVER_AGE_NANOS));
+        long wake = Math.min(readmitNanos, now + Math.min(nanosLeft(), MAX_SLEEP_NANOS));
         for (int i = 0; i < asks.size(); i++) {
             wake = Math.min(wake, asks.get(i).reviewNanos);
         }
@@ -109,11 +108,14 @@ abstract class GroundRead<W extends Routed> extends Operation {
             return false;
         }
         for (int i = 0; i < asks.size(); i++) {
-            if (asks.get(i).overdue && asks.get(i).peer == peer) {
+            // When all fall silent together, as in a pause of this process, going from one to the next triples the
+            // load.
+            if (asks.get(i).overdue
+                    && (asks.get(i).peer == peer || peer.silenceNanos(cluster.loop.nanos()) > FAILOVER_SILENCE_NANOS)) {
                 return false;
             }
         }
-        return asks.isEmpty() || !peer.isDown(cluster.loop.nanos()) || !awaitsLiveServer();
+        return true;
     }
 
     final void ask(Peer peer, List<W> work, Message.Builder request, boolean small) {
@@ -131,7 +133,8 @@ abstract class GroundRead<W extends Routed> extends Operation {
         ask.timed = small;
         ask.reviewNanos = ask.sentNanos + (small ? delay : Math.max(BULK_HEDGE_NANOS, 4 * delay));
         asks.add(ask);
-        cluster.peers.read(peer, request, ATTEMPT_NANOS, small, reply -> replied(ask, reply));
+        // A server that is talking has not lost the request, and asking again would only add to its queue.
+        cluster.peers.read(peer, request, options.timeout().toNanos(), small, reply -> replied(ask, reply));
     }
 
     /** The server did not do all that it was asked, so others come first for a while. */
@@ -178,9 +181,11 @@ abstract class GroundRead<W extends Routed> extends Operation {
         ask.overdue = ask.overdue
                 || ask.peer.isDown(now)
                 || ask.peer.silenceNanos(now) > FAILOVER_SILENCE_NANOS
-                || age > FAILOVER_AGE_NANOS
                 || (options.hedging() && cluster.hedges.spend());
-        ask.reviewNanos = ask.overdue ? NEVER : now + Math.min(age, FAILOVER_SILENCE_NANOS / 2);
+        if (age > FAILOVER_SILENCE_NANOS) {
+            cluster.peers.watch(ask.peer);
+        }
+        ask.reviewNanos = now + (ask.overdue ? FAILOVER_SILENCE_NANOS : Math.min(age, FAILOVER_SILENCE_NANOS / 2));
     }
 
     private void replied(Ask ask, Message reply) {

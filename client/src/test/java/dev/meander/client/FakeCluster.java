@@ -38,6 +38,9 @@ final class FakeCluster implements Network {
     /** Runs before any server takes a request. */
     Runnable beforeRequest = () -> {};
 
+    /** No server takes a request before then. */
+    long pauseUntilNanos;
+
     boolean publishing = true;
     int retentionMs = 30_000;
 
@@ -162,7 +165,7 @@ final class FakeCluster implements Network {
 
         @Override
         public void send(Message request) {
-            loop.schedule(HOP_NANOS + server.delayNanos, () -> {
+            loop.schedule(HOP_NANOS + server.delayNanos + Math.max(0, pauseUntilNanos - loop.nanos()), () -> {
                 beforeRequest.run();
                 Message reply = closed ? null : server.handle(request);
                 loop.schedule(HOP_NANOS + server.replyDelayNanos + loop.random().nextLong(HOP_NANOS), () -> {

@@ -119,6 +119,33 @@ class RoutingTest {
     }
 
     @Test
+    void aLongQueueAtEveryServerIsNotMadeLongerByAskingAgain() {
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        int before = cluster.received(QUERY).size();
+        for (int step = 1; step <= 40; step++) {
+            long delay = step * 100 * MS;
+            cluster.loop.schedule(delay, () -> List.of(1, 2, 3).forEach(id -> cluster.server(id).delayNanos = delay));
+        }
+
+        load(client, 20_000);
+
+        assertThat(cluster.received(QUERY).size() - before).isLessThan(21_500);
+    }
+
+    @Test
+    void aPauseOfEveryServerDoesNotMultiplyTheQueries() {
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        int before = cluster.received(QUERY).size();
+        cluster.pauseUntilNanos = cluster.loop.nanos() + 1500 * MS;
+
+        load(client, 10_000);
+
+        assertThat(cluster.received(QUERY).size() - before).isLessThan(10_700);
+    }
+
+    @Test
     void overloadedTriesOneOtherReplicaAndThenFailsAtOnce() {
         AsyncClient client = cluster.client();
         for (int id = 1; id <= 3; id++) {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 public final class Peer {
     private static final long NEVER = Long.MIN_VALUE / 2;
     /** A server that owes a quick reply and says nothing for this long is taken to be dead or frozen. */
-    private static final long DOWN_NANOS = 500_000_000;
+    static final long DOWN_NANOS = 500_000_000;
     /** Well under the 5 s from which writes to a lost range must be refused rather than left in doubt. */
     private static final long FRESH_NANOS = 1_500_000_000;
 

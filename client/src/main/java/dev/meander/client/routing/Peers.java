@@ -115,7 +115,9 @@ public final class Peers {
 
     private void heard(Peer peer, Message reply, long now) {
         if (isLost(reply)) {
-            peer.failed = true;
+            // One call that ran out of time says little against a server that is answering others.
+            peer.failed |=
+                    reply.getFailure().getCode() == Failure.Code.NOT_SENT || now - peer.heardNanos > Peer.DOWN_NANOS;
             return;
         }
         peer.failed = false;

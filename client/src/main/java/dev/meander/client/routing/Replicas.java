@@ -29,8 +29,7 @@ public final class Replicas {
     private enum Rank {
         READER,
         SLOW_READER,
-        OTHER,
-        DOWN
+        OTHER
     }
 
     private final Loop loop;
@@ -105,14 +104,23 @@ public final class Replicas {
     private List<Peer> candidates(RangeDescriptor range, Predicate<Peer> usable, long now) {
         Members members = range.getMembers();
         List<Peer> best = new ArrayList<>(3);
-        Rank bestRank = Rank.DOWN;
+        Rank bestRank = Rank.OTHER;
         int voters = members.getVotersCount();
         for (int i = 0; i < voters + members.getOldVotersCount(); i++) {
             Peer peer = peers.ofReplica(i < voters ? members.getVoters(i) : members.getOldVoters(i - voters));
-            if (peer == null || !usable.test(peer) || best.contains(peer)) {
+            if (peer == null || best.contains(peer)) {
                 continue;
             }
-            Rank rank = rank(range, peer, now);
+            boolean down = peer.isDown(now);
+            boolean slow = peer.expectedNanos(now) > peers.slowNanos();
+            if (down || slow) {
+                // A suspect is probed only when a read wanted it, so an idle client sends nothing.
+                peers.probe(peer);
+            }
+            if (down || !usable.test(peer)) {
+                continue;
+            }
+            Rank rank = !isReader(range, peer) ? Rank.OTHER : slow ? Rank.SLOW_READER : Rank.READER;
             if (rank.compareTo(bestRank) < 0) {
                 best.clear();
                 bestRank = rank;
@@ -122,16 +130,6 @@ public final class Replicas {
             }
         }
         return best;
-    }
-
-    /** A suspect server is probed only when a read wanted it, so an idle client sends nothing. */
-    private Rank rank(RangeDescriptor range, Peer peer, long now) {
-        boolean down = peer.isDown(now);
-        boolean slow = peer.expectedNanos(now) > peers.slowNanos();
-        if (down || slow) {
-            peers.probe(peer);
-        }
-        return down ? Rank.DOWN : !isReader(range, peer) ? Rank.OTHER : slow ? Rank.SLOW_READER : Rank.READER;
     }
 
     private final class Choice {
