@@ -1,5 +1,7 @@
 package dev.meander.geo;
 
+import static dev.meander.geo.Geo.square;
+
 import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
@@ -11,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** All positions within a great-circle distance of a centre. Immutable. */
 public final class Circle implements Area {
+    /** Up to here a chord is within a metre of its arc. */
+    private static final double SERIES_METERS = 100_000;
+
+    private static final double SIXTH = 1.0 / 6;
+    private static final double TWELFTH = 1.0 / 12;
+
     private final double lat;
     private final double lon;
     private final double radiusMeters;
@@ -101,18 +109,22 @@ public final class Circle implements Area {
         return leaves.contains(cell()) ? 0 : leaves.min(this::minDistance);
     }
 
-    /** No position in the box, which must not cross the antimeridian, is nearer than this. Tight for small boxes. */
+    /** No position in the box, which must not cross the antimeridian, is nearer than this. Tight for small boxes in the circle. */
     public double minDistanceMeters(double south, double west, double north, double east) {
-        double latGap = lat < south ? south - lat : lat > north ? lat - north : 0;
-        double lonGap = 0;
-        if (lon < west || lon > east) {
-            double eastward = west - lon + (lon > east ? 360 : 0);
-            double westward = lon - east + (lon < west ? 360 : 0);
-            lonGap = eastward < westward ? eastward : westward;
+        double latGap = positive(Math.abs((south + north) / 2 - lat) - (north - south) / 2);
+        double lonGap = positive(180 - Math.abs(180 - Math.abs((west + east) / 2 - lon)) - (east - west) / 2);
+        double poleward = Math.copySign((Math.abs(south + north) + north - south) / 2, south + north);
+        // The chord, with each sine and cosine cut off at a term of its series that leaves it too small.
+        double y = square(Math.toRadians(latGap));
+        double x = square(Math.toRadians(lonGap));
+        double shift = Math.toRadians(poleward - lat);
+        double cos = positive(cosLat - centre.getZ() * shift - square(shift) * (cosLat / 2 + Math.abs(shift) * SIXTH));
+        double meters =
+                Geo.EARTH_RADIUS_METERS * Math.sqrt(y * (1 - y * TWELFTH) + cosLat * cos * x * (1 - x * TWELFTH));
+        if (meters > SERIES_METERS && meters <= radiusMeters) {
+            meters = Geo.arcMeters(
+                    square(Degrees.sin(latGap / 2)) + cosLat * Degrees.cos(poleward) * square(Degrees.sin(lonGap / 2)));
         }
-        double y = Degrees.sin(latGap / 2);
-        double x = Degrees.sin(lonGap / 2);
-        double meters = Geo.arcMeters(y * y + cosLat * Degrees.cos(north > -south ? north : south) * x * x);
         return meters - slack(meters);
     }
 
@@ -135,6 +147,11 @@ public final class Circle implements Area {
     private double minDistance(S2Cell cell) {
         double meters = CellDistance.toCell(centre, cell);
         return Math.max(0, meters - slack(meters));
+    }
+
+    /** Without a branch. */
+    private static double positive(double x) {
+        return (x + Math.abs(x)) / 2;
     }
 
     /** More than any rounding error in a bound. Chords are worst at the antipode, where they lose about 0.3 m. */

@@ -63,7 +63,7 @@ public final class Geo {
         return new S2Point(cos * Degrees.cos(lon), cos * Degrees.sin(lon), Degrees.sin(lat));
     }
 
-    private static double square(double x) {
+    static double square(double x) {
         return x * x;
     }
 }

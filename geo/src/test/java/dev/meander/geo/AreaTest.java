@@ -92,7 +92,7 @@ class AreaTest {
             Position a = places.any();
             Position b = places.away(a, places.meters());
             Position centre = places.away(a, places.meters());
-            Circle circle = new Circle(centre.lat(), centre.lon(), 0);
+            Circle circle = new Circle(centre.lat(), centre.lon(), i % 2 * 3e7);
             double bound = circle.minDistanceMeters(
                     Math.min(a.lat(), b.lat()),
                     Math.min(a.lon(), b.lon()),

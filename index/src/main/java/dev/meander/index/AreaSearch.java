@@ -18,6 +18,9 @@ final class AreaSearch {
     private final Sieve sieve;
     private final Collection<String> layerNames;
     private final int pageBytes;
+    /** Stopping a block short of a full page usually saves cutting it down afterwards. */
+    private final int enoughBytes;
+
     private final Hits hits;
     private final SpanSet answered;
 
@@ -36,6 +39,7 @@ final class AreaSearch {
         this.sieve = Sieve.of(area);
         this.layerNames = layerNames;
         this.pageBytes = pageBytes;
+        this.enoughBytes = pageBytes - Math.min(Block.MAX_BYTES, pageBytes / 4);
         this.hits = hits;
         this.answered = answered;
     }
@@ -44,7 +48,7 @@ final class AreaSearch {
     boolean run(Survey survey) {
         for (Span covered : area.covering()) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
-                if (hits.bytes() >= pageBytes || blocksRead >= MAX_BLOCKS || !read(part)) {
+                if (hits.bytes() >= enoughBytes || blocksRead >= MAX_BLOCKS || !read(part)) {
                     return false;
                 }
             }
@@ -63,7 +67,7 @@ final class AreaSearch {
         Collection<Layer> layers = part.index().layers(layerNames);
         int blocksEach = Math.max(MIN_BLOCKS_PER_LAYER, (MAX_BLOCKS - blocksRead) / Math.max(1, layers.size()));
         for (Layer layer : layers) {
-            byteLimit = hits.bytes() + pageBytes - bytesBefore;
+            byteLimit = hits.bytes() + enoughBytes - bytesBefore;
             blockLimit = blocksRead + blocksEach;
             if (!descend(layer, layer.root, true, false)) {
                 hits.keepBefore(stop);
@@ -98,10 +102,13 @@ final class AreaSearch {
     private boolean descend(Layer layer, Branch branch, boolean straddles, boolean inside) {
         int from = straddles ? branch.firstFrom(start) : 0;
         int to = straddles ? branch.rank(stop) : branch.size;
+        long met = 0;
         for (int slot = from; slot < to; slot++) {
-            if (!inside && sieve.misses(branch.boxes, slot)) {
-                continue;
-            }
+            met |= inside || !sieve.misses(branch.boxes, slot) ? 1L << slot : 0;
+        }
+        Prefetch.children(branch, met);
+        for (; met != 0; met &= met - 1) {
+            int slot = Long.numberOfTrailingZeros(met);
             boolean childInside = inside || sieve.holds(branch.boxes, slot);
             boolean childStraddles = straddles && (slot == from || slot == to - 1);
             if (branch.children[slot] instanceof Branch child) {
@@ -120,8 +127,7 @@ final class AreaSearch {
 
     private void scan(Layer layer, Block block, boolean straddles, boolean inside) {
         blocksRead++;
-        long rows =
-                straddles ? Block.first(block.rank(stop)) & ~Block.first(block.rank(start)) : Block.first(block.size);
+        long rows = straddles ? Block.range(block.rank(start), block.rank(stop)) : Block.first(block.size);
         if (!inside && rows != 0) {
             rows = sieve.select(block, rows);
         }

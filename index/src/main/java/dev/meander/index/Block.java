@@ -42,6 +42,10 @@ final class Block extends Node {
         return count == MAX_ROWS ? -1L : (1L << count) - 1;
     }
 
+    static long range(int from, int to) {
+        return first(to) & ~first(from);
+    }
+
     int start(int row) {
         return columns[2 * stride + row];
     }
@@ -57,6 +61,11 @@ final class Block extends Node {
     /** The first row after this one that is on another position. */
     int pileEnd(int row) {
         return row + 1 + Long.numberOfTrailingZeros(~(repeats >>> row >>> 1));
+    }
+
+    /** Reads a row's header and its end; see {@link Prefetch}. */
+    int prefetch(int row) {
+        return rows[start(row)] + rows[start(row) + Rows.HEADER_BYTES] + rows[start(row + 1) - 1];
     }
 
     byte[] copy(int row) {
@@ -190,6 +199,11 @@ final class Block extends Node {
     }
 
     @Override
+    int prefetch() {
+        return rows.length + columns.length + Prefetch.lines(keys, 2 * size) + Prefetch.lines(columns, 3 * stride);
+    }
+
+    @Override
     int firstFrom(Key key) {
         return rank(key);
     }
@@ -211,6 +225,7 @@ final class Block extends Node {
     /** Moves the rows from {@code from} on so that they begin at {@code to}, and their bytes by {@code bytes}. */
     private void shift(int from, int to, int bytes) {
         int moved = size - from;
+        Prefetch.keep(Prefetch.lines(rows, start(from), start(size)));
         System.arraycopy(rows, start(from), rows, start(from) + bytes, start(size) - start(from));
         System.arraycopy(keys, 2 * from, keys, 2 * to, 2 * moved);
         System.arraycopy(columns, from, columns, to, moved);

@@ -195,6 +195,11 @@ final class Branch extends Node {
     }
 
     @Override
+    int prefetch() {
+        return children.length + boxes.length + Prefetch.lines(keys, 2 * size) + (children[size - 1] == null ? 0 : 1);
+    }
+
+    @Override
     int firstFrom(Key key) {
         return Math.max(0, rank(key) - 1);
     }
@@ -206,7 +211,9 @@ final class Branch extends Node {
 
     private int route(Probe probe) {
         int at = find(probe);
-        return at >= 0 ? at : Math.max(0, ~at - 1);
+        int slot = at >= 0 ? at : Math.max(0, ~at - 1);
+        Prefetch.keep((int) Boxes.south(boxes, slot) + children[slot].prefetch());
+        return slot;
     }
 
     private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last) {

@@ -4,64 +4,61 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
 import java.util.Arrays;
-import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * The entries of the nodes that a nearest search has opened, by a lower bound on their distance.
- *
- * <p>Most entries are never wanted, so they are not queued one by one. Each opened node has a stretch of ranks, and
- * queues only its least. A rank is the bound in metres as a float, with the entry's number in its lowest bits.
+ * The children and rows of the nodes that a nearest search has opened, by a lower bound on their distance. It hands
+ * them on as piles, whose distance is exact.
  */
 final class Frontier {
-    private static final int ENTRY_MASK = Block.MAX_ROWS - 1;
-    private static final int TAKEN = Integer.MAX_VALUE;
-    private static final int KEPT_RANKS = 1 << 16;
-    private static final double METERS_PER_UNIT = Math.toRadians(Geo.EARTH_RADIUS_METERS) / Block.UNITS_PER_DEGREE;
+    private static final int LOOKAHEAD = 64;
+    private static final double METERS_PER_DEGREE = Math.toRadians(Geo.EARTH_RADIUS_METERS);
+    private static final double METERS_PER_UNIT = METERS_PER_DEGREE / Block.UNITS_PER_DEGREE;
     /** Covers the rounding of both the centre and the item to column units. */
     private static final float ROUNDING_METERS = (float) (1.5 * METERS_PER_UNIT);
+    /** Takes off more than the arithmetic in floats can have added. */
+    private static final float ROUND_DOWN = 1 - 1e-6f;
 
-    private static final class Opened implements Comparable<Opened> {
+    /** Entries {@code from} to {@code to} of the node are in the source's span; entry 0 is at {@code place}. */
+    private static final class Opened {
         final Source source;
         final Node node;
         final int from;
         final int to;
         final boolean straddles;
-        final int offset;
-        int least;
+        final int place;
+        boolean prefetched;
 
-        Opened(Source source, Node node, boolean straddles, int offset) {
+        Opened(Source source, Node node, boolean straddles, int place) {
             this.source = source;
             this.node = node;
             this.from = straddles ? node.firstFrom(source.span().start()) : 0;
             this.to = straddles ? node.rank(source.span().end()) : node.size;
             this.straddles = straddles;
-            this.offset = offset;
-        }
-
-        @Override
-        public int compareTo(Opened other) {
-            return Integer.compare(least, other.least);
+            this.place = place;
         }
     }
 
-    private final PriorityQueue<Opened> queue = new PriorityQueue<>();
-    private int[] ranks = new int[1024];
-    private int used;
-    private Circle circle = new Circle(0, 0, 0);
-    private double cosLat;
+    private final Circle circle;
+    private final double cosLat;
+    private final Tournament bounds;
+    private final Queue<Pile> piles;
+    private Opened[] openedByGroup = new Opened[64];
 
-    void start(Circle around) {
-        circle = around;
-        cosLat = Degrees.cos(around.lat());
-    }
+    // Rows that have left the tournament, in order, so that their memory could be fetched all at once.
+    private final int[] duePlaces;
+    private final float[] dueBounds;
+    private int dueAt;
+    private int dueEnd;
 
-    void clear() {
-        queue.clear();
-        used = 0;
-        if (ranks.length > KEPT_RANKS) {
-            ranks = new int[KEPT_RANKS];
-        }
+    Frontier(Circle circle, int limit, Tournament bounds, Queue<Pile> piles) {
+        this.circle = circle;
+        this.cosLat = Degrees.cos(circle.lat());
+        this.bounds = bounds;
+        this.piles = piles;
+        duePlaces = new int[Math.min(limit, LOOKAHEAD)];
+        dueBounds = new float[duePlaces.length];
+        bounds.clear();
     }
 
     void add(Source source) {
@@ -70,27 +67,57 @@ final class Frontier {
 
     /** No row that is still in here is nearer. */
     double bound() {
-        Opened first = queue.peek();
-        return first == null ? Double.POSITIVE_INFINITY : Float.intBitsToFloat(first.least & ~ENTRY_MASK);
+        return dueAt < dueEnd ? dueBounds[dueAt] : bounds.leastBound();
     }
 
-    /** Takes the nearest entry. If it is on one position it joins the piles, and otherwise it is opened. */
-    void expand(Queue<Pile> piles) {
-        Opened opened = queue.remove();
-        int entry = opened.least & ENTRY_MASK;
-        ranks[opened.offset + entry] = TAKEN;
-        if (opened.node instanceof Branch branch) {
-            expandChild(opened, branch, entry, piles);
-        } else {
-            Block block = (Block) opened.node;
-            double distance = circle.distanceMeters(block.lat(entry), block.lon(entry));
-            int end = Math.min(opened.to, block.pileEnd(entry));
-            piles.add(new Pile(opened.source, block, entry, end, false, distance));
+    /**
+     * Does one step towards handing on the nearest entry.
+     *
+     * @param wanted about how many more rows the search needs
+     * @param reach how far to look ahead for them
+     */
+    void expand(int wanted, double reach) {
+        if (dueAt == dueEnd) {
+            lookAhead(Math.min(wanted, duePlaces.length), reach);
+            return;
         }
-        enqueue(opened);
+        int place = duePlaces[dueAt++];
+        Opened opened = openedAt(place);
+        int row = place - opened.place;
+        Block block = (Block) opened.node;
+        double distance = circle.distanceMeters(block.lat(row), block.lon(row));
+        piles.add(new Pile(opened.source, block, row, Math.min(opened.to, block.pileEnd(row)), false, distance));
     }
 
-    private void expandChild(Opened opened, Branch branch, int slot, Queue<Pile> piles) {
+    private void lookAhead(int wanted, double reach) {
+        dueAt = 0;
+        dueEnd = 0;
+        int pilesBefore = piles.size();
+        int rows = 0;
+        do {
+            float bound = bounds.leastBound();
+            int place = bounds.take();
+            Opened opened = openedAt(place);
+            int entry = place - opened.place;
+            if (opened.node instanceof Block block) {
+                duePlaces[dueEnd] = place;
+                dueBounds[dueEnd++] = bound;
+                rows += block.pileEnd(entry) - entry;
+            } else {
+                expandChild(opened, (Branch) opened.node, entry, bound);
+            }
+        } while (rows < wanted && piles.size() == pilesBefore && bounds.leastBound() <= reach);
+        int sum = 0;
+        for (int i = 0; i < dueEnd; i++) {
+            Opened opened = openedAt(duePlaces[i]);
+            Block block = (Block) opened.node;
+            int row = duePlaces[i] - opened.place;
+            sum += block.prefetch(row) + (int) block.hash(row);
+        }
+        Prefetch.keep(sum);
+    }
+
+    private void expandChild(Opened opened, Branch branch, int slot, float bound) {
         double[] boxes = branch.boxes;
         int end = slot + 1;
         while (end < opened.to && Boxes.areSamePoint(boxes, slot, end)) {
@@ -100,10 +127,17 @@ final class Frontier {
         if (Boxes.isPoint(boxes, slot)) {
             double distance = circle.distanceMeters(Boxes.south(boxes, slot), Boxes.west(boxes, slot));
             piles.add(new Pile(opened.source, branch, slot, end, straddles, distance));
-        } else if (branch.children[slot] instanceof Branch child) {
-            openBranch(opened.source, child, straddles);
-        } else {
-            openBlock(opened.source, (Block) branch.children[slot], straddles, boxes, slot);
+            return;
+        }
+        if (!opened.prefetched) {
+            // Siblings that are no farther off than a part of this child's height are likely to be wanted next.
+            double height = (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) * METERS_PER_DEGREE;
+            Prefetch.children(branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3));
+            opened.prefetched = true;
+        }
+        switch (branch.children[slot]) {
+            case Branch child -> openBranch(opened.source, child, straddles);
+            case Block block -> openBlock(opened.source, block, straddles, boxes, slot);
         }
     }
 
@@ -111,20 +145,19 @@ final class Frontier {
         Opened opened = open(source, branch, straddles);
         double[] boxes = branch.boxes;
         for (int slot = opened.from; slot < opened.to; slot++) {
-            ranks[opened.offset + slot] = slot > opened.from && Boxes.areSamePoint(boxes, slot - 1, slot)
-                    ? TAKEN
-                    : rank(
-                            (float) circle.minDistanceMeters(
-                                    Boxes.south(boxes, slot),
-                                    Boxes.west(boxes, slot),
-                                    Boxes.north(boxes, slot),
-                                    Boxes.east(boxes, slot)),
-                            slot);
+            if (slot == opened.from || !Boxes.areSamePoint(boxes, slot, slot - 1)) {
+                double meters = circle.minDistanceMeters(
+                        Boxes.south(boxes, slot),
+                        Boxes.west(boxes, slot),
+                        Boxes.north(boxes, slot),
+                        Boxes.east(boxes, slot));
+                bounds.set(opened.place + slot, (float) meters * ROUND_DOWN);
+            }
         }
-        enqueue(opened);
+        bounds.settle(opened.place);
     }
 
-    /** Bounds each row by its chord, with the sines and cosines taken at their worst for the block's box. */
+    /** Bounds each pile of rows by its chord, with the sines and cosines taken at their worst for the block's box. */
     private void openBlock(Source source, Block block, boolean straddles, double[] boxes, int slot) {
         Opened opened = open(source, block, straddles);
         double south = Boxes.south(boxes, slot);
@@ -136,17 +169,15 @@ final class Frontier {
         int lat = Block.units(circle.lat());
         int lon = Block.units(circle.lon());
         int[] columns = block.columns;
-        for (int row = opened.from; row < opened.to; row++) {
+        long heads = (~block.repeats | 1L << opened.from) & Block.range(opened.from, opened.to);
+        for (; heads != 0; heads &= heads - 1) {
+            int row = Long.numberOfTrailingZeros(heads);
             float y = (float) (columns[row] - lat);
             float x = (float) (columns[block.stride + row] - lon);
-            float meters = (float) Math.sqrt(latWeight * y * y + lonWeight * x * x) - ROUNDING_METERS;
-            ranks[opened.offset + row] = rank(meters, row);
+            float meters = (float) Math.sqrt(latWeight * y * y + lonWeight * x * x);
+            bounds.set(opened.place + row, meters * ROUND_DOWN - ROUNDING_METERS);
         }
-        long repeats = block.repeats & Block.first(opened.to) & ~Block.first(opened.from) & ~(1L << opened.from);
-        for (; repeats != 0; repeats &= repeats - 1) {
-            ranks[opened.offset + Long.numberOfTrailingZeros(repeats)] = TAKEN;
-        }
-        enqueue(opened);
+        bounds.settle(opened.place);
     }
 
     /** Square metres of chord, at least, for each square unit of an angle up to this large. */
@@ -155,27 +186,17 @@ final class Frontier {
         return (1 - radians * radians / 12) * METERS_PER_UNIT * METERS_PER_UNIT;
     }
 
-    /** Rounds down by more than the arithmetic in floats can have rounded up. */
-    private static int rank(float meters, int entry) {
-        return (Math.max(0, Float.floatToRawIntBits(meters * (1 - 1e-6f))) & ~ENTRY_MASK) | entry;
-    }
-
     private Opened open(Source source, Node node, boolean straddles) {
-        if (used + node.size > ranks.length) {
-            ranks = Arrays.copyOf(ranks, 2 * ranks.length);
+        Opened opened = new Opened(source, node, straddles, bounds.reserve(node.size));
+        int endGroup = Math.ceilDiv(opened.place + node.size, Tournament.GROUP);
+        if (endGroup > openedByGroup.length) {
+            openedByGroup = Arrays.copyOf(openedByGroup, 2 * endGroup);
         }
-        used += node.size;
-        return new Opened(source, node, straddles, used - node.size);
+        Arrays.fill(openedByGroup, opened.place / Tournament.GROUP, endGroup, opened);
+        return opened;
     }
 
-    private void enqueue(Opened opened) {
-        int least = TAKEN;
-        for (int i = opened.offset + opened.from; i < opened.offset + opened.to; i++) {
-            least = Math.min(least, ranks[i]);
-        }
-        if (least != TAKEN) {
-            opened.least = least;
-            queue.add(opened);
-        }
+    private Opened openedAt(int place) {
+        return openedByGroup[place / Tournament.GROUP];
     }
 }

@@ -5,27 +5,24 @@ import dev.meander.protocol.Rows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that a search has chosen, as sets of rows of blocks. Nothing is copied until the choice is final. */
+/**
+ * The rows that a search has chosen, as sets of rows of blocks. Nothing is copied until the choice is final.
+ *
+ * <p>Each search makes its own: storing references in a long-lived array costs the collector more than a new one does.
+ */
 final class Hits {
-    int size;
-    Layer[] layers = new Layer[64];
-    Block[] blocks = new Block[64];
-    long[] rows = new long[64];
+    private static final int FIRST_CAPACITY = 24;
 
-    private long[] undecided = new long[0];
+    int size;
+    Layer[] layers = new Layer[FIRST_CAPACITY];
+    Block[] blocks = new Block[FIRST_CAPACITY];
+    long[] rows = new long[FIRST_CAPACITY];
+
     private boolean withValues;
     private long bytes;
 
-    void start(boolean withValues) {
+    Hits(boolean withValues) {
         this.withValues = withValues;
-    }
-
-    /** Lets go of the blocks, which may belong to a range that is about to be dropped. */
-    void clear() {
-        Arrays.fill(layers, 0, size, null);
-        Arrays.fill(blocks, 0, size, null);
-        size = 0;
-        bytes = 0;
     }
 
     boolean withValues() {
@@ -54,15 +51,24 @@ final class Hits {
 
     void dropValues() {
         withValues = false;
-        recount();
+        bytes = 0;
+        for (int i = 0; i < size; i++) {
+            bytes += bytes(blocks[i], rows[i]);
+        }
     }
 
-    /** Drops the rows at or after the key. */
+    /** Drops the rows at or after the key. Each layer's hits must have been added in key order. */
     void keepBefore(Key stop) {
-        for (int i = 0; i < size; i++) {
-            rows[i] &= Block.first(blocks[i].rank(stop));
+        Layer before = null;
+        for (int i = size - 1; i >= 0; i--) {
+            if (layers[i] != before) {
+                int kept = blocks[i].rank(stop);
+                bytes -= bytes(blocks[i], rows[i] & ~Block.first(kept));
+                rows[i] &= Block.first(kept);
+                // The layer's earlier blocks can be left alone, and their keys out of the cache.
+                before = kept > 0 ? layers[i] : null;
+            }
         }
-        recount();
     }
 
     /**
@@ -73,13 +79,10 @@ final class Hits {
      */
     @Nullable
     Key shrinkTo(long room) {
-        if (undecided.length < size) {
-            undecided = new long[rows.length];
-        }
-        System.arraycopy(rows, 0, undecided, 0, size);
+        long[] undecided = Arrays.copyOf(rows, size);
         Key stop = null;
         long kept = 0;
-        for (Key pivot = middleUndecided(); pivot != null; pivot = middleUndecided()) {
+        for (Key pivot = middle(undecided); pivot != null; pivot = middle(undecided)) {
             long upToPivot = kept;
             boolean lowest = kept == 0;
             for (int i = 0; i < size; i++) {
@@ -121,13 +124,6 @@ final class Hits {
         return total;
     }
 
-    private void recount() {
-        bytes = 0;
-        for (int i = 0; i < size; i++) {
-            bytes += bytes(blocks[i], rows[i]);
-        }
-    }
-
     private static long upTo(Block block, Key key) {
         int count = block.rank(key);
         while (count < block.size && block.cell(count) == key.cell() && block.hash(count) == key.hash()) {
@@ -136,7 +132,7 @@ final class Hits {
         return Block.first(count);
     }
 
-    private @Nullable Key middleUndecided() {
+    private @Nullable Key middle(long[] undecided) {
         int total = 0;
         for (int i = 0; i < size; i++) {
             total += Long.bitCount(undecided[i]);

@@ -17,33 +17,26 @@ final class NearestSearch {
 
     private final Circle circle;
     private final Collection<String> layerNames;
-    private final Frontier frontier;
-    private final SeenNames seen;
-    private final Hits hits;
-    private final SpanSet answered;
+    private final int limit;
     private final PriorityQueue<Pile> piles = new PriorityQueue<>();
+    private final Frontier frontier;
+    private final DistinctHits seen;
+    private final SpanSet answered;
     /** Every part within this distance has been opened. */
     private double horizon = -1;
 
     NearestSearch(
-            Circle circle,
-            Collection<String> layerNames,
-            Frontier frontier,
-            SeenNames seen,
-            Hits hits,
-            SpanSet answered) {
+            Circle circle, Collection<String> layerNames, int limit, Tournament scratch, Hits hits, SpanSet answered) {
         this.circle = circle;
         this.layerNames = layerNames;
-        this.frontier = frontier;
-        this.seen = seen;
-        this.hits = hits;
+        this.limit = limit;
+        this.frontier = new Frontier(circle, limit, scratch, piles);
+        this.seen = new DistinctHits(hits, limit);
         this.answered = answered;
     }
 
     /** Returns the distance of the last row if the limit was reached, and the circle's radius if not. */
-    double run(Survey survey, int limit) {
-        frontier.start(circle);
-        seen.start(limit);
+    double run(Survey survey) {
         openHome(survey);
         while (true) {
             Pile nearest = piles.peek();
@@ -53,9 +46,9 @@ final class NearestSearch {
                 if (horizon == circle.radiusMeters()) {
                     return horizon;
                 }
-                widen(survey, limit);
+                widen(survey);
             } else if (bound <= exact) {
-                frontier.expand(piles);
+                frontier.expand(limit - seen.size(), Math.min(exact, horizon));
             } else {
                 take(piles.remove());
                 if (seen.size() == limit) {
@@ -77,7 +70,7 @@ final class NearestSearch {
     }
 
     /** Steps out about as far as the rows so far suggest, since each part asked for may have to be loaded. */
-    private void widen(Survey survey, int limit) {
+    private void widen(Survey survey) {
         double step = Math.clamp(Math.sqrt(limit / (seen.size() + 1.0)), 1.5, 4);
         horizon = Math.min(circle.radiusMeters(), Math.max(FIRST_HORIZON_METERS, step * horizon));
         for (Span covered : circle.withRadius(horizon).covering()) {
@@ -97,8 +90,8 @@ final class NearestSearch {
     private void take(Pile pile) {
         if (pile.node instanceof Branch branch) {
             requeue(pile.open(branch));
-        } else if (seen.add(pile.source.layer(), (Block) pile.node, pile.at())) {
-            hits.add(pile.source.layer(), (Block) pile.node, 1L << pile.at());
+        } else {
+            seen.add(pile.source.layer(), (Block) pile.node, pile.at());
         }
         pile.advance();
         requeue(pile);

@@ -38,6 +38,9 @@ abstract sealed class Node permits Block, Branch {
     /** The key of the row that has this many before it. */
     abstract Key keyOfRow(long rank);
 
+    /** Reads what a write will need; see {@link Prefetch}. */
+    abstract int prefetch();
+
     abstract int compareId(int entry, Probe probe);
 
     /** The first entry that can hold a row at or after the key. */

@@ -18,14 +18,15 @@ final class RowWriter {
     }
 
     private byte[] buffer = new byte[64 << 10];
-    private Section[] sectionOfHit = new Section[64];
 
     void write(Hits hits, QueryReply.Builder reply) {
         int total = Math.toIntExact(hits.bytes());
         if (total > buffer.length || (buffer.length > KEPT_BYTES && total <= KEPT_BYTES / 2)) {
             buffer = new byte[total + total / 4];
         }
-        Map<String, Section> sections = measure(hits);
+        prefetch(hits);
+        Section[] sectionOfHit = new Section[hits.size];
+        Map<String, Section> sections = measure(hits, sectionOfHit);
         int offset = 0;
         for (Section section : sections.values()) {
             section.end = offset;
@@ -48,10 +49,19 @@ final class RowWriter {
         }
     }
 
-    private Map<String, Section> measure(Hits hits) {
-        if (sectionOfHit.length < hits.size) {
-            sectionOfHit = new Section[2 * hits.size];
+    /** The start of each run. Once a copy is under way the processor fetches ahead by itself. */
+    private static void prefetch(Hits hits) {
+        int sum = 0;
+        for (int i = 0; i < hits.size; i++) {
+            Block block = hits.blocks[i];
+            for (long starts = hits.rows[i] & ~(hits.rows[i] << 1); starts != 0; starts &= starts - 1) {
+                sum += block.prefetch(Long.numberOfTrailingZeros(starts));
+            }
         }
+        Prefetch.keep(sum);
+    }
+
+    private static Map<String, Section> measure(Hits hits, Section[] sectionOfHit) {
         Map<String, Section> sections = new LinkedHashMap<>(4);
         for (int i = 0; i < hits.size; i++) {
             Section section = i > 0 && hits.layers[i] == hits.layers[i - 1]

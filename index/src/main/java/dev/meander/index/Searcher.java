@@ -18,9 +18,7 @@ public final class Searcher {
     /** A nearest search cannot stop halfway, so past this size it leaves out the values. */
     public static final int MAX_NEAREST_BYTES = 8 << 20;
 
-    private final Hits hits = new Hits();
-    private final Frontier frontier = new Frontier();
-    private final SeenNames seen = new SeenNames();
+    private final Tournament tournament = new Tournament();
     private final RowWriter writer = new RowWriter();
 
     /**
@@ -34,25 +32,20 @@ public final class Searcher {
                 request.getLayersCount() > 1 ? new LinkedHashSet<>(request.getLayersList()) : request.getLayersList();
         SpanSet answered = new SpanSet();
         double radius = area instanceof Circle circle ? circle.radiusMeters() : request.getRadiusM();
-        hits.start(!request.getWithoutValues());
-        try {
-            if (request.getLimit() == 0) {
-                AreaSearch search = new AreaSearch(area, layers, pageBytes(request), hits, answered);
-                reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
-            } else {
-                radius = new NearestSearch(nearestCircle(request, area), layers, frontier, seen, hits, answered)
-                        .run(new Survey(ground), request.getLimit());
-                if (hits.bytes() > MAX_NEAREST_BYTES) {
-                    hits.dropValues();
-                    reply.setPageFull(true);
-                }
+        Hits hits = new Hits(!request.getWithoutValues());
+        int limit = request.getLimit();
+        if (limit == 0) {
+            AreaSearch search = new AreaSearch(area, layers, pageBytes(request), hits, answered);
+            reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
+        } else {
+            Circle circle = nearestCircle(request, area);
+            radius = new NearestSearch(circle, layers, limit, tournament, hits, answered).run(new Survey(ground));
+            if (hits.bytes() > MAX_NEAREST_BYTES) {
+                hits.dropValues();
+                reply.setPageFull(true);
             }
-            writer.write(hits, reply);
-        } finally {
-            hits.clear();
-            frontier.clear();
-            seen.clear();
         }
+        writer.write(hits, reply);
         for (Span span : answered.spans()) {
             reply.addAnswered(Wire.of(span));
         }

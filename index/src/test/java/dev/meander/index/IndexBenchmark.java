@@ -49,7 +49,7 @@ final class IndexBenchmark {
         time("covering 1 km", CALLS, at(1000, circle -> circle.covering().size()));
         List<Key> starts = List.copyOf(ranges.byStart.keySet());
         time("meets a neighbour range", CALLS, at(1000, circle -> circle.meets(neighbour(circle)) ? 1 : 0));
-        time("distance to it", CALLS, at(1000, circle -> (long) circle.minDistanceMeters(neighbour(circle))));
+        time("distance to it", CALLS, at(1000, circle -> circle.minDistanceMeters(neighbour(circle)) < 1000 ? 1 : 0));
         for (double meters : new double[] {51, 171, 543, 1760}) {
             time("radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search("main", 0)));
         }

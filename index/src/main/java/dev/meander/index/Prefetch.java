@@ -1,0 +1,72 @@
+package dev.meander.index;
+
+/**
+ * Fetches memory ahead of its use. A cache miss that must finish before the next can start costs 200 ns or more, and
+ * one of many under way about 10, so searches read what they will need in tight loops first. Java has no prefetch
+ * instruction: these are plain reads, whose sum must go to {@link #keep} or the compiler drops them.
+ */
+final class Prefetch {
+    private static final int LINE_BYTES = 64;
+
+    private Prefetch() {}
+
+    static int lines(byte[] array, int from, int to) {
+        int sum = 0;
+        for (int i = from; i < to; i += LINE_BYTES) {
+            sum += array[i];
+        }
+        return sum;
+    }
+
+    static int lines(int[] array, int length) {
+        int sum = 0;
+        for (int i = 0; i < length; i += LINE_BYTES / Integer.BYTES) {
+            sum += array[i];
+        }
+        return sum;
+    }
+
+    static int lines(long[] array, int length) {
+        int sum = 0;
+        for (int i = 0; i < length; i += LINE_BYTES / Long.BYTES) {
+            sum += (int) array[i];
+        }
+        return sum;
+    }
+
+    static int lines(double[] array, int length) {
+        int sum = 0;
+        for (int i = 0; i < length; i += LINE_BYTES / Double.BYTES) {
+            sum += (int) Double.doubleToRawLongBits(array[i]);
+        }
+        return sum;
+    }
+
+    /** What a search reads of these children: first the objects, then the heads of their arrays, then the rest. */
+    static void children(Branch branch, long slots) {
+        int sum = 0;
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            sum += branch.children[Long.numberOfTrailingZeros(rest)].size;
+        }
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            sum += child instanceof Block block
+                    ? block.columns.length + block.rows.length
+                    : ((Branch) child).boxes.length + ((Branch) child).children.length;
+        }
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            sum += child instanceof Block block
+                    ? lines(block.columns, 3 * block.stride)
+                    : lines(((Branch) child).boxes, Boxes.WIDTH * child.size);
+        }
+        keep(sum);
+    }
+
+    static void keep(int sum) {
+        // Any harmless effect will do. A write to a shared field would make threads contend.
+        if (sum == 0x5EED_1E55) {
+            Thread.onSpinWait();
+        }
+    }
+}
