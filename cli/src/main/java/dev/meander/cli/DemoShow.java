@@ -136,7 +136,7 @@ final class DemoShow {
                 .filter(range ->
                         range.getKind().equals("ground") && !range.getLeader().isEmpty())
                 .max(Comparator.comparing((ClusterStatus.Range range) -> stadiumRanges.contains(range.getId()))
-                        .thenComparing(ClusterStatus.Range::getWrites))
+                        .thenComparingDouble(ClusterStatus.Range::getWrites))
                 .orElseThrow()
                 .getLeader();
     }

@@ -30,7 +30,7 @@ final class DrainCommand extends ClientCommand {
         try (MeanderClient client = cluster.connect()) {
             int left = -1;
             long progressNanos = System.nanoTime();
-            while (!(reply = cancel ? client.cancelDrain(name) : client.drain(name)).getDone() && !noWait) {
+            for (reply = ask(client); !reply.getDone() && !noWait; reply = ask(client)) {
                 if (reply.getReplicasLeft() != left && !cancel) {
                     left = reply.getReplicasLeft();
                     progressNanos = System.nanoTime();
@@ -52,5 +52,9 @@ final class DrainCommand extends ClientCommand {
             terminal().print("Asked for. Run this again, or status, to follow it.");
         }
         return Exit.OK;
+    }
+
+    private DrainReply ask(MeanderClient client) {
+        return cancel ? client.cancelDrain(name) : client.drain(name);
     }
 }

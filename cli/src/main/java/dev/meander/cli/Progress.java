@@ -18,7 +18,7 @@ final class Progress implements AutoCloseable {
     Progress(Terminal terminal, LongSupplier items, DoubleSupplier share) {
         this.terminal = terminal;
         long period = terminal.interactive() ? 200 : 5000;
-        var unused = timer.scheduleAtFixedRate(
+        var _ = timer.scheduleAtFixedRate(
                 () -> draw(items.getAsLong(), share.getAsDouble()), period, period, TimeUnit.MILLISECONDS);
     }
 

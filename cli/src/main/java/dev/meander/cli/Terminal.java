@@ -22,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param interactive whether a person is watching, so that lines may be redrawn and coloured
  */
 record Terminal(InputStream in, OutputStream out, PrintStream err, boolean interactive) {
+    @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again without a terminal.
     static boolean isWatched() {
         Console console = System.console();
         return console != null && console.isTerminal() && !"dumb".equals(System.getenv("TERM"));

@@ -57,12 +57,14 @@ public final class LocalCluster {
     }
 
     /**
+     * Lays out servers n1, n2... Nothing runs until {@link #start}.
+     *
      * @param port the first of consecutive ports (HTTP, Redis, then the servers), or 0 for any free ones
      * @param metrics whether each server takes a second port, for its metrics
      */
     public static LocalCluster create(Path dir, int nodes, int port, Map<String, String> settings, boolean metrics) {
         requireCount(nodes, 0);
-        var unused = new Settings(settings);
+        var _ = new Settings(settings);
         LocalCluster cluster = new LocalCluster(dir);
         ClusterFile.update(cluster.dir, file -> {
             if (!file.nodes.isEmpty()) {
@@ -85,7 +87,7 @@ public final class LocalCluster {
 
     /** Changes settings, for the servers started from now on. */
     public void configure(Map<String, String> settings) {
-        var unused = new Settings(settings);
+        var _ = new Settings(settings);
         ClusterFile.update(dir, file -> file.settings.putAll(settings));
     }
 

@@ -1,6 +1,5 @@
 package dev.meander.launch;
 
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -14,7 +13,7 @@ public final class Messages {
     public static String of(Throwable failure) {
         return switch (failure) {
             case UncheckedIOException e
-            when e.getCause() instanceof IOException cause && cause.toString().equals(e.getMessage()) -> of(cause);
+            when e.getCause() != null && e.getCause().toString().equals(e.getMessage()) -> of(e.getCause());
             case NoSuchFileException e -> e.getFile() + ": no such file or folder";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case FileAlreadyExistsException e when e.getReason() == null -> e.getFile() + ": a file is in the way";

@@ -3,6 +3,7 @@ package dev.meander.launch;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.Set;
@@ -24,7 +25,7 @@ final class Ports {
     static String anyFree() {
         while (true) {
             try (ServerSocket socket = new ServerSocket()) {
-                socket.bind(new InetSocketAddress("127.0.0.1", 0));
+                socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
                 if (HANDED_OUT.add(socket.getLocalPort())) {
                     return loopback(socket.getLocalPort());
                 }

@@ -111,7 +111,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     /** Hands leaders and leases to other servers, and then ends. */
     void stop() {
         End stopped = new End(Fate.STOPPED, "");
-        var unused = ended.completeOnTimeout(stopped, HAND_OVER_SECONDS, TimeUnit.SECONDS);
+        var _ = ended.completeOnTimeout(stopped, HAND_OVER_SECONDS, TimeUnit.SECONDS);
         Optional<Boolean> begun = ask(running -> {
             running.handOver(() -> end(stopped));
             return true;

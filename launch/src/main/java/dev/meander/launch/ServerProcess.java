@@ -121,7 +121,7 @@ public final class ServerProcess extends Daemon {
     }
 
     private void check(Security security) {
-        var unused = config(false);
+        var _ = config(false);
         InetAddress local = security.listenAddress(listen).getAddress();
         if (local.isAnyLocalAddress() && advertise == null) {
             throw new LaunchException(

@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,7 +21,7 @@ final class Columns {
     /** The columns that hold no field. */
     final int[] rest;
 
-    private final int[] positions = new int[Field.values().length];
+    private final Map<Field, Integer> positions = new EnumMap<>(Field.class);
 
     /** @throws BadFileException if the id or a coordinate has no column, or a field has two */
     Columns(List<String> names, Map<Field, String> chosen) {
@@ -37,10 +38,12 @@ final class Columns {
                 throw new BadFileException("there is no " + (wanted.isEmpty() ? field.label() : quote(wanted))
                         + " among " + quote(names) + "; name the " + field.label() + " with " + field.flag());
             }
-            positions[field.ordinal()] = found.length == 0 ? -1 : found[0];
+            if (found.length == 1) {
+                positions.put(field, found[0]);
+            }
         }
         rest = IntStream.range(0, names.size())
-                .filter(column -> !names.get(column).isBlank() && !Ints.contains(positions, column))
+                .filter(column -> !names.get(column).isBlank() && !positions.containsValue(column))
                 .toArray();
     }
 
@@ -52,13 +55,13 @@ final class Columns {
     }
 
     boolean has(Field field) {
-        return positions[field.ordinal()] >= 0;
+        return positions.containsKey(field);
     }
 
     /** Empty if there is no such column, or the row ends before it. */
     String get(Field field, List<String> cells) {
-        int column = positions[field.ordinal()];
-        return column >= 0 && column < cells.size() ? cells.get(column) : "";
+        Integer column = positions.get(field);
+        return column != null && column < cells.size() ? cells.get(column) : "";
     }
 
     /** A file's text, made safe and short enough for a message. */

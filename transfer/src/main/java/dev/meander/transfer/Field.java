@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Locale;
 
@@ -12,14 +13,14 @@ public enum Field {
     VALUE(List.of("value"), List.of()),
     VALUE_BASE64(List.of("valuebase64"), List.of());
 
-    final List<String> names;
+    final ImmutableList<String> names;
 
     /** Taken only when no column has one of {@link #names}. */
-    final List<String> lesserNames;
+    final ImmutableList<String> lesserNames;
 
     Field(List<String> names, List<String> lesserNames) {
-        this.names = names;
-        this.lesserNames = lesserNames;
+        this.names = ImmutableList.copyOf(names);
+        this.lesserNames = ImmutableList.copyOf(lesserNames);
     }
 
     String label() {

@@ -87,7 +87,7 @@ record Header(char separator, long line, List<String> names, boolean present) {
     private static List<CsvRecord> firstRows(String start, char separator) {
         List<CsvRecord> rows = new ArrayList<>();
         Iterator<CsvRecord> reader = parser(separator)
-                .allowExtraCharsAfterClosingQuote(true)
+                .trimWhitespacesAroundQuotes(true)
                 .ofCsvRecord(start)
                 .iterator();
         try {

@@ -48,7 +48,7 @@ final class TableReader {
             }
         } catch (CsvParseException e) {
             Throwable cause = Throwables.getRootCause(e);
-            throw new BadFileException(e.getMessage() + (cause == e ? "" : ": " + cause.getMessage())
+            throw new BadFileException(e.getMessage() + (e.getCause() == null ? "" : ": " + cause.getMessage())
                     + ". A cell that holds a quote must be in quotes, with its own quotes doubled");
         }
     }
