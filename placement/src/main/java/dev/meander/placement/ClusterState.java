@@ -27,6 +27,8 @@ public record ClusterState(
 
     /**
      * @param leader a node id, or 0 when no leader has reported lately
+     * @param load with the rates of the last few seconds
+     * @param usual the rates of the last minute or so
      * @param pending an order that was sent and does not show in the descriptor yet
      * @param ageMillis time since the range was made or split
      * @param coldMillis time since then, or since it was last {@link Policy#WARM}
@@ -35,6 +37,7 @@ public record ClusterState(
             RangeDescriptor range,
             long leader,
             RangeLoad load,
+            RangeLoad usual,
             @Nullable Order pending,
             long ageMillis,
             long coldMillis) {}

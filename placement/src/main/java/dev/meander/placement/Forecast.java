@@ -13,12 +13,14 @@ public final class Forecast {
     private static final double MOST_FILL = 0.8;
 
     private final long[] cells;
+    private final long items;
     private final double fullnessPerCell;
     private final double homes;
     private final long[] cuts;
 
     /** @param sample the cells of the ground keys of a uniform sample of the items; not empty */
     public Forecast(long[] sample, long items, long bytes, Policy policy) {
+        this.items = items;
         cells = sample.clone();
         Arrays.sort(cells);
         fullnessPerCell = policy.fullness(RangeKind.GROUND, (double) items, (double) bytes) / cells.length;
@@ -41,6 +43,10 @@ public final class Forecast {
     public static int count(long[] cells, Span span) {
         return firstAtOrAfter(cells, span.end().cell())
                 - firstAtOrAfter(cells, span.start().cell());
+    }
+
+    public long items() {
+        return items;
     }
 
     /** How many homes the items need. */

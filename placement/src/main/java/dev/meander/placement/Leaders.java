@@ -34,11 +34,11 @@ final class Leaders {
     /** A server starts to shed above this, and then sheds a little more than it must. */
     private double enough;
 
-    Leaders(Sites sites, Territories territories, Policy policy, Orders orders) {
+    Leaders(Sites sites, Territories territories, Orders orders) {
         this.sites = sites;
         this.territories = territories;
         this.orders = orders;
-        workUnit = Score.workUnit(sites, policy);
+        workUnit = sites.workUnit();
         loads = new double[sites.all.size()];
         for (Site site : sites.all) {
             led.add(new ArrayList<>());
@@ -62,9 +62,7 @@ final class Leaders {
     /** A mean server leads about 1. */
     private double weight(Piece piece) {
         double bySize = Policy.COPIES * piece.size / territories.unit();
-        return piece.kind == RangeKind.HOME
-                ? bySize
-                : bySize / 2 + 4 * Policy.leaderWork(piece.state.load()) / workUnit;
+        return piece.kind == RangeKind.HOME ? bySize : bySize / 2 + 4 * Policy.leaderWork(piece.traffic) / workUnit;
     }
 
     List<Site> givers() {

@@ -1,5 +1,6 @@
 package dev.meander.placement;
 
+import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,21 +11,33 @@ final class Merges {
     private static final double MOST_SIZE = 0.8;
 
     private static final double MOST_HEAT = 0.5;
+    /** A merge holds up the queries of its right half for a moment, so a server takes part in few at once. */
+    private static final int MOST_AT_ONCE = 4;
 
     private final Territories ground;
     private final Policy policy;
     private final Orders orders;
     private final List<Piece> run = new ArrayList<>();
+    private final int[] merging;
     private double size;
     private double heat;
 
-    Merges(Territories ground, Policy policy, Orders orders) {
+    Merges(Sites sites, Territories ground, Policy policy, Orders orders) {
+        merging = new int[sites.all.size()];
         this.ground = ground;
         this.policy = policy;
         this.orders = orders;
     }
 
-    /** Takes every ground piece, in key order. */
+    /** Takes every ground piece first. */
+    void note(Piece piece) {
+        Order pending = piece.state.pending();
+        if (piece.state.range().hasMerge() || (pending != null && pending.hasMerge())) {
+            piece.now.forEach(site -> merging[site.index]++);
+        }
+    }
+
+    /** Then takes them again, in key order. */
     void consider(Piece piece) {
         double ownHeat = policy.heat(piece.state.load());
         boolean cold =
@@ -65,7 +78,12 @@ final class Merges {
         for (int i = 0; i + 1 < run.size(); i++) {
             Piece left = run.get(i);
             Piece right = run.get(i + 1);
-            if (!left.busy && !right.busy && left.now.size() == right.now.size() && left.now.containsAll(right.now)) {
+            boolean together = left.now.size() == right.now.size() && left.now.containsAll(right.now);
+            if (together
+                    && !left.busy
+                    && !right.busy
+                    && left.now.stream().allMatch(site -> merging[site.index] < MOST_AT_ONCE)) {
+                left.now.forEach(site -> merging[site.index]++);
                 orders.add(left, left.order().setMerge(right.state.range().getId()));
                 right.busy = true;
             }

@@ -176,6 +176,7 @@ public final class ModelCluster {
                     descriptor(range),
                     majority ? range.leader : 0,
                     load(range),
+                    load(range),
                     null,
                     (rounds - range.cutRound) * ROUND_MILLIS,
                     (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS));

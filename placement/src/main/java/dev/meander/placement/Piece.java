@@ -8,6 +8,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Members;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeLoad;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,13 @@ final class Piece {
     final List<Site> goal = new ArrayList<>(Policy.COPIES + 1);
     /** What a move has to copy, as a share of a full range. */
     final double stored;
-    /** Microseconds a second on each replica, with the leader's extra spread over them. */
-    final double work;
+    /** Microseconds a second on each replica lately, with the leader's extra spread over them. */
+    final double recentWork;
 
-    final double readMicros;
+    /** The traffic that it is placed by: recent in a surge, and otherwise what has lasted. */
+    RangeLoad traffic;
+
+    double work;
 
     /** Its place among the ranges of its kind. */
     int index;
@@ -49,8 +53,9 @@ final class Piece {
         kind = RangeKind.of(span.start());
         stored = policy.fullness(
                 kind, (double) state.load().getItems(), (double) state.load().getBytes());
-        work = Policy.replicaWork(state.load()) + Policy.leaderWork(state.load()) / Policy.COPIES;
-        readMicros = state.load().getReadMicros();
+        recentWork = workOf(state.load());
+        traffic = workOf(state.usual()) < recentWork ? state.usual() : state.load();
+        work = workOf(traffic);
         Members members = range.getMembers();
         for (int i = 0; i < members.getVotersCount(); i++) {
             now.add(sites.get(Ids.nodeOf(members.getVoters(i))));
@@ -64,7 +69,17 @@ final class Piece {
         busy = pending != null || state.leader() == 0 || isChanging(range);
     }
 
-    static boolean isChanging(RangeDescriptor range) {
+    private static double workOf(RangeLoad load) {
+        return Policy.replicaWork(load) + Policy.leaderWork(load) / Policy.COPIES;
+    }
+
+    void surge() {
+        surging = true;
+        traffic = state.load();
+        work = recentWork;
+    }
+
+    private static boolean isChanging(RangeDescriptor range) {
         return range.getMembers().getLearnersCount() > 0
                 || range.getMembers().getOldVotersCount() > 0
                 || range.getJoining() != 0

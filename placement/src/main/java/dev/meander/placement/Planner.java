@@ -98,6 +98,7 @@ public final class Planner {
     private void take(RangeState range) {
         Piece piece = new Piece(range, sites, policy);
         pieces.add(piece);
+        sites.recentWork += piece.recentWork * Policy.COPIES;
         changing |= piece.busy || (piece.stored > 1 && range.load().getItems() > 1);
         List<Site> goal = piece.now;
         List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
@@ -121,9 +122,9 @@ public final class Planner {
     }
 
     private void findSurges() {
-        Supplier<Double> workUnit = Suppliers.memoize(() -> Score.workUnit(sites, policy));
         steps.each(() -> ground.pieces, 0.05, piece -> {
-            if (piece.work / workUnit.get() > Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit())) {
+            if (piece.recentWork / sites.workUnit()
+                    > Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit())) {
                 ground.markSurging(piece);
             }
         });
@@ -148,7 +149,8 @@ public final class Planner {
         steps.each(chained, 1, chain::place);
         steps.eachCosting(chained, new Repair(sites, policy, territories)::mend);
         if (kind == RangeKind.GROUND) {
-            Merges merges = new Merges(ground, policy, orders);
+            Merges merges = new Merges(sites, ground, policy, orders);
+            steps.each(whenCut, 0.05, merges::note);
             steps.each(whenCut, 0.2, merges::consider);
             steps.once(merges::finish);
         }
@@ -191,14 +193,14 @@ public final class Planner {
             steps.once(() -> groundLinks = links.get());
         }
         Supplier<Balancer> balancer = Suppliers.memoize(
-                () -> new Balancer(sites, territories, links.get(), new Score(sites, territories, kind, policy)));
+                () -> new Balancer(sites, territories, links.get(), new Score(sites, territories, kind)));
         steps.eachCosting(
                 () -> toBalance.get().isEmpty() ? List.of() : balancer.get().turns(memory.round),
                 site -> balancer.get().takeTurn(site));
     }
 
     private void balanceLeaders(Territories territories) {
-        Supplier<Leaders> leaders = Suppliers.memoize(() -> new Leaders(sites, territories, policy, orders));
+        Supplier<Leaders> leaders = Suppliers.memoize(() -> new Leaders(sites, territories, orders));
         steps.each(() -> territories.pieces, 0.2, piece -> leaders.get().note(piece));
         steps.each(
                 () -> leaders.get().givers(),

@@ -37,7 +37,11 @@ public record Policy(
 
     /** Load as a share of the load at which the range splits. */
     public double heat(RangeLoad load) {
-        return Math.max(load.getWrites() / hotWrites, load.getReadMicros() / hotReadMicros);
+        return heat(load.getWrites(), load.getReadMicros());
+    }
+
+    public double heat(double writes, double readMicros) {
+        return writes / hotWrites + readMicros / hotReadMicros;
     }
 
     /** Microseconds a second that each replica spends, given that clients spread their searches. */

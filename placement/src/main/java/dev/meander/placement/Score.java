@@ -32,35 +32,24 @@ final class Score {
     private final double[] searches;
     private final double copyPrice;
 
-    Score(Sites sites, Territories territories, RangeKind kind, Policy policy) {
+    Score(Sites sites, Territories territories, RangeKind kind) {
         this.territories = territories;
         ground = kind == RangeKind.GROUND;
         unit = territories.unit();
-        workUnit = workUnit(sites, policy);
+        workUnit = sites.workUnit();
         calmTotal = sites.all.stream().mapToDouble(site -> site.calmWork).sum() / Policy.COPIES;
-        surgeTotal = totalWork(sites) / Policy.COPIES - calmTotal;
+        surgeTotal = sites.all.stream().mapToDouble(site -> site.surgeWork).sum() / Policy.COPIES;
         // Searches are taken to follow the items, and up to half of them to follow the searches seen lately.
         double reads = territories.pieces.stream()
-                .mapToDouble(piece -> piece.readMicros)
+                .mapToDouble(piece -> piece.traffic.getReadMicros())
                 .sum();
         double seen = 0.5 * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
         double perSize = (1 - seen) / unit;
         double perMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
         searches = territories.pieces.stream()
-                .mapToDouble(piece -> piece.size * perSize + piece.readMicros * perMicro)
+                .mapToDouble(piece -> piece.size * perSize + piece.traffic.getReadMicros() * perMicro)
                 .toArray();
         copyPrice = COPY_PRICE / (ground ? unit : Math.max(1, unit * territories.stored()));
-    }
-
-    /** The work of a mean server, or of a busy one if that is more. */
-    static double workUnit(Sites sites, Policy policy) {
-        return Math.max(policy.busyMicros(), totalWork(sites) / Math.max(1, sites.staying.size()));
-    }
-
-    private static double totalWork(Sites sites) {
-        return sites.all.stream()
-                .mapToDouble(site -> site.calmWork + site.surgeWork)
-                .sum();
     }
 
     /** The cost of a server's imbalance, were it to gain this much size and work. */

@@ -19,10 +19,15 @@ final class Sites {
     /** Those that take new replicas, zone by zone. */
     final List<List<Site>> acceptingByZone;
 
+    /** Of all replicas lately, in microseconds a second. */
+    double recentWork;
+
     private final Map<Long, Site> byId = new HashMap<>();
     private final Site stranger;
+    private final double busyMicros;
 
     Sites(List<ServerState> servers, Policy policy) {
+        busyMicros = policy.busyMicros();
         Map<String, List<ServerState>> zones = new LinkedHashMap<>();
         servers.stream()
                 .sorted(Comparator.comparing(
@@ -50,6 +55,11 @@ final class Sites {
     /** A node that the roster does not list counts as away, which leaves its ranges alone. */
     Site get(long node) {
         return byId.getOrDefault(node, stranger);
+    }
+
+    /** The work of a mean server, or of a busy one if that is more. */
+    double workUnit() {
+        return Math.max(busyMicros, recentWork / Math.max(1, staying.size()));
     }
 
     /** Changes when a server comes, goes or comes back from the dead. */

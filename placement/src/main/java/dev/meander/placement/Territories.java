@@ -66,7 +66,7 @@ final class Territories {
     /** Sets a piece's work apart as part of a surge. */
     void markSurging(Piece piece) {
         piece.goal.forEach(site -> account(piece, site, -1));
-        piece.surging = true;
+        piece.surge();
         piece.goal.forEach(site -> account(piece, site, 1));
     }
 

@@ -109,6 +109,11 @@ final class NodeHost implements Host {
     }
 
     @Override
+    public void setImporting(boolean importing) {
+        replicas.setImporting(importing);
+    }
+
+    @Override
     public boolean leadsControl() {
         return controlLeader().isPresent();
     }

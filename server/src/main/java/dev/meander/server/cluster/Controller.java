@@ -98,12 +98,15 @@ final class Controller {
 
     private Message report(Report report) {
         roster.heard(report);
-        ReportReply.Builder reply = ReportReply.newBuilder().setEpoch(epoch).setServersUp(Math.max(1, roster.up()));
+        ReportReply.Builder reply = ReportReply.newBuilder()
+                .setEpoch(epoch)
+                .setImporting(planning.importing())
+                .setServersUp(Math.max(1, roster.up()));
         Server listed = roster.get(report.getServer().getId());
         if (listed != null) {
             reply.setServer(listed);
         }
-        ledger.record(report);
+        ledger.record(report, planning.importing());
         return answered(ControlReply.newBuilder().setReport(reply));
     }
 

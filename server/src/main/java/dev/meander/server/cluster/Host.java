@@ -49,6 +49,9 @@ public interface Host {
     /** Does nothing unless this node leads the range. */
     void execute(Order order);
 
+    /** While a bulk import runs, its writes are no reason for a range to split. */
+    void setImporting(boolean importing);
+
     boolean leadsControl();
 
     /** The replicated list of servers; current only while this node leads the control range. */

@@ -8,6 +8,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ final class Ledger {
     /** An order that has not shown by then was ignored or lost. */
     private static final long ORDER_NANOS = 2 * Timing.SECOND;
 
+    private static final double RECENT_NANOS = 1.5 * Timing.SECOND;
+    private static final double USUAL_NANOS = 60.0 * Timing.SECOND;
     private static final long FIRST_REPORT_NANOS = 2 * Timing.SECOND;
     /** Balancing waits while more than one range in this many is too new to have reported its size. */
     private static final int RANGES_PER_UNKNOWN = 200;
@@ -33,6 +36,7 @@ final class Ledger {
 
     private static final class Entry {
         RangeLoad load = RangeLoad.getDefaultInstance();
+        RangeLoad usual = RangeLoad.getDefaultInstance();
         long leader;
         long reportedNanos;
         Key end = Key.FIRST;
@@ -50,6 +54,17 @@ final class Ledger {
             warmNanos = nanos;
             seenNanos = nanos;
         }
+
+        /** A range that has split starts afresh, since its old rates were mostly other ranges'. */
+        void endsAt(Key newEnd, long nanos) {
+            if (newEnd.isBefore(end)) {
+                bornNanos = nanos;
+                warmNanos = nanos;
+                leader = 0;
+                usual = RangeLoad.getDefaultInstance();
+            }
+            end = newEnd;
+        }
     }
 
     private final Host host;
@@ -61,18 +76,37 @@ final class Ledger {
         this.policy = policy;
     }
 
-    void record(Report report) {
+    /** An import's writes say nothing of the traffic to come, so they are left out of the usual rates. */
+    void record(Report report, boolean importing) {
         long now = host.loop().nanos();
-        report.getRangesList().forEach(host.map()::learn);
+        for (RangeHint hint : report.getRangesList()) {
+            host.map().learn(hint);
+            entry(hint.getRange().getId(), now)
+                    .endsAt(Wire.span(hint.getRange()).end(), now);
+        }
         for (RangeLoad load : report.getLoadsList()) {
             Entry entry = entry(load.getRange(), now);
-            entry.load = load;
+            double elapsed = entry.leader == 0 ? 0 : (double) (now - entry.reportedNanos);
+            entry.load = entry.leader == 0 ? load : blend(entry.load, load, elapsed / (elapsed + RECENT_NANOS));
+            entry.usual = importing ? entry.usual : blend(entry.usual, load, elapsed / (elapsed + USUAL_NANOS));
             entry.leader = report.getServer().getId();
             entry.reportedNanos = now;
             if (policy.heat(load) > Policy.WARM) {
                 entry.warmNanos = now;
             }
         }
+    }
+
+    private static RangeLoad blend(RangeLoad old, RangeLoad fresh, double weight) {
+        return fresh.toBuilder()
+                .setWrites(blend(old.getWrites(), fresh.getWrites(), weight))
+                .setReadMicros(blend(old.getReadMicros(), fresh.getReadMicros(), weight))
+                .build();
+    }
+
+    private static float blend(float old, float fresh, double weight) {
+        double blended = old + (fresh - old) * weight;
+        return fresh == 0 && blended < 0.01 ? 0 : (float) blended;
     }
 
     void ordered(Order order) {
@@ -95,7 +129,7 @@ final class Ledger {
             }
             covered = route.span().start().equals(covered) ? route.span().end() : covered;
             Entry entry = entry(route.range().getId(), now);
-            ranges.add(state(route.range(), route.span().end(), entry, now));
+            ranges.add(state(route.range(), entry, now));
             unknown += entry.leader == 0 && now - entry.bornNanos < FIRST_REPORT_NANOS ? 1 : 0;
         }
         if (entries.size() > 2 * ranges.size()) {
@@ -108,13 +142,8 @@ final class Ledger {
         return entries.computeIfAbsent(range, id -> new Entry(now));
     }
 
-    private static RangeState state(RangeDescriptor range, Key end, Entry entry, long now) {
+    private static RangeState state(RangeDescriptor range, Entry entry, long now) {
         entry.seenNanos = now;
-        if (end.isBefore(entry.end)) {
-            entry.bornNanos = now;
-            entry.warmNanos = now;
-        }
-        entry.end = end;
         Order pending = entry.pending;
         if (pending != null
                 && (now - entry.orderedNanos > ORDER_NANOS
@@ -126,6 +155,7 @@ final class Ledger {
                 range,
                 now - entry.reportedNanos < Timing.SILENCE ? entry.leader : 0,
                 entry.load,
+                entry.usual,
                 entry.pending,
                 (now - entry.bornNanos) / Timing.MILLI,
                 (now - entry.warmNanos) / Timing.MILLI);

@@ -1,6 +1,8 @@
 package dev.meander.server.cluster;
 
+import com.google.common.collect.Lists;
 import dev.meander.placement.ClusterState;
+import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.Memory;
 import dev.meander.placement.Plan;
@@ -21,8 +23,6 @@ final class Planning {
     private static final long BUSY_REST = 100 * Timing.MILLI;
     private static final long SETTLED_REST = 400 * Timing.MILLI;
     private static final long STEADY_NANOS = Timing.SECOND;
-    /** A forecast is dropped once the cluster has stopped growing for this long. */
-    private static final long FORECAST_NANOS = 60 * Timing.SECOND;
     /** Under live traffic a cluster may never be quite settled, and the import must not wait for ever. */
     private static final long LAYOUT_NANOS = 50 * Timing.SECOND;
 
@@ -38,10 +38,8 @@ final class Planning {
     private long roundNanos;
     private long plannedNanos;
     private int settledRounds;
-    private @Nullable Forecast forecast;
-    private long forecastNanos;
-    private long grewNanos;
-    private long items;
+    private @Nullable BulkImport bulkImport;
+    private long layoutNanos;
 
     Planning(Host host, Policy policy, Roster roster, Ledger ledger, Consumer<OrderBatch> executeHere) {
         this.host = host;
@@ -54,18 +52,21 @@ final class Planning {
 
     boolean settled() {
         return settledRounds > Planner.roundsToSettle(roster.up())
-                && plannedNanos > Math.max(forecastNanos, roster.changedNanos());
+                && plannedNanos > Math.max(layoutNanos, roster.changedNanos());
     }
 
     void expect(Forecast forecast) {
-        this.forecast = forecast;
-        forecastNanos = host.loop().nanos();
-        grewNanos = forecastNanos;
+        layoutNanos = host.loop().nanos();
+        bulkImport = new BulkImport(forecast, layoutNanos);
         dueNanos = 0;
     }
 
     boolean laidOut() {
-        return forecast == null || settled() || host.loop().nanos() - forecastNanos > LAYOUT_NANOS;
+        return bulkImport == null || settled() || host.loop().nanos() - layoutNanos > LAYOUT_NANOS;
+    }
+
+    boolean importing() {
+        return bulkImport != null && bulkImport.isFlowing(host.loop().nanos());
     }
 
     void tick() {
@@ -76,30 +77,28 @@ final class Planning {
         running = true;
         roundNanos = now;
         Ledger.View view = ledger.view();
-        ageForecast(view, now);
+        if (bulkImport != null && !bulkImport.follow(view.ranges(), now)) {
+            bulkImport = null;
+        }
         ClusterState state = new ClusterState(
                 roster.states(),
-                view.ranges(),
+                importing() ? Lists.transform(view.ranges(), Planning::withoutWrites) : view.ranges(),
                 view.sized() && (view.tiled() || now - startNanos > Timing.SILENCE),
                 now - roster.changedNanos() > STEADY_NANOS,
-                forecast);
+                bulkImport == null ? null : bulkImport.forecast);
         advance(new Planner(state, policy, memory));
     }
 
-    private void ageForecast(Ledger.View view, long now) {
-        if (forecast == null) {
-            return;
-        }
-        long held = view.ranges().stream()
-                .mapToLong(range -> range.load().getItems())
-                .sum();
-        if (held > items + items / 100) {
-            items = held;
-            grewNanos = now;
-        } else if (now - grewNanos > FORECAST_NANOS) {
-            forecast = null;
-            items = 0;
-        }
+    /** An import's writes are no surge: its ranges are already where they should be. */
+    private static RangeState withoutWrites(RangeState state) {
+        return new RangeState(
+                state.range(),
+                state.leader(),
+                state.load().toBuilder().clearWrites().build(),
+                state.usual(),
+                state.pending(),
+                state.ageMillis(),
+                state.coldMillis());
     }
 
     private void advance(Planner planner) {

@@ -62,10 +62,11 @@ final class Reporter {
 
     private void answered(Message message, Map<Long, RangeHint> led) {
         waiting = false;
+        ReportReply reply = message.getControlReply().getReport();
+        host.setImporting(reply.getImporting());
         if (message.hasFailure()) {
             return;
         }
-        ReportReply reply = message.getControlReply().getReport();
         answeredNanos = host.loop().nanos();
         serversUp = reply.getServersUp();
         if (reply.hasServer()) {

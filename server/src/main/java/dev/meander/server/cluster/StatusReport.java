@@ -65,11 +65,11 @@ final class StatusReport {
 
     /** For when the control range does not answer. */
     static ClusterStatus fromMapAlone(Host host, StatusRequest request) {
+        RangeLoad idle = RangeLoad.getDefaultInstance();
         Set<Long> seen = new HashSet<>();
         List<RangeState> ranges = host.map().routes(Span.ALL).stream()
                 .filter(route -> seen.add(route.range().getId()))
-                .map(route -> new RangeState(
-                        route.range(), route.hint().getLeader(), RangeLoad.getDefaultInstance(), null, 0, 0))
+                .map(route -> new RangeState(route.range(), route.hint().getLeader(), idle, idle, null, 0, 0))
                 .toList();
         List<ServerState> servers = host.map().servers().stream()
                 .map(server -> new ServerState(server, false, true, 0))

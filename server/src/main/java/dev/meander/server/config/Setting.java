@@ -48,7 +48,7 @@ public enum Setting {
     MERGE_MS("merge.after-ms", 20_000, 100, 604_800_000, "How long small neighbours must be cold before they merge"),
     BUSY_MS(
             "placement.busy-ms",
-            50,
+            100,
             1,
             1000,
             "Milliseconds of work a second below which servers are balanced by size alone"),

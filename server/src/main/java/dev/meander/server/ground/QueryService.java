@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers queries and fetches from the replicas here that hold a lease, all read at one instant. */
 public final class QueryService {
+    /** What receiving and answering a request costs, beyond its search. */
+    private static final double REQUEST_MICROS = 15;
+    /** A search that took longer was paused, and its range is no hotter for that. */
+    private static final double MAX_SEARCH_MICROS = 2000;
+
     private static final int MAX_LIMIT = 10_000;
     private static final int MAX_FETCH_BYTES = 1 << 20;
     /** The share of the retention that a window may use; the rest covers the difference between clocks' rates. */
@@ -104,7 +109,8 @@ public final class QueryService {
         if (!reply.getPageFull()) {
             ground.addHints(services.map(), searched, reply);
         }
-        double micros = (services.loop().nanos() - nowNanos) / 1e3;
+        double micros =
+                REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, (services.loop().nanos() - nowNanos) / 1e3);
         ground.used()
                 .forEach(replica -> replica.recordRead(micros / ground.used().size()));
         services.counters().count(QUERIES);

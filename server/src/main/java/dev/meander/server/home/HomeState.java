@@ -42,6 +42,7 @@ public final class HomeState implements RangeState {
     private final Map<ItemName, Change> pending = new LinkedHashMap<>();
     /** The pending changes that this replica, as leader, has seen arrive. Not replicated. */
     private final Set<ItemName> arrived = new HashSet<>();
+
     private long items;
     private long bytes;
     private long highestVersion;

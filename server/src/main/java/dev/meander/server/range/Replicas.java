@@ -53,6 +53,7 @@ public final class Replicas {
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
     private boolean flushScheduled;
     private long ticks;
+    private boolean importing;
 
     /** {@code staleDisk} is told when a peer proves that this disk has gone back in time. */
     public Replicas(
@@ -79,6 +80,14 @@ public final class Replicas {
 
     public Persistence persistence() {
         return persistence;
+    }
+
+    boolean importing() {
+        return importing;
+    }
+
+    public void setImporting(boolean importing) {
+        this.importing = importing;
     }
 
     public boolean confirmed() {

@@ -6,10 +6,9 @@ import static dev.meander.server.base.Counters.Event.SPLITS_BY_SIZE;
 import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.placement.Policy;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Rate;
-import dev.meander.server.config.Setting;
-import dev.meander.server.config.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.Objects;
 
 /** Decides when and where a range splits: by size at the quantiles of its items, by load at those of recent writes. */
 final class SplitPolicy {
-    private static final int HOME_SIZE_FACTOR = 4;
     private static final int SAMPLE = 256;
     private static final int MAX_WAYS = 8;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
@@ -26,7 +24,7 @@ final class SplitPolicy {
     private static final int STEPS_PER_PART = 10;
 
     private final Replica replica;
-    private final Settings settings;
+    private final Policy policy;
     private final Rate writes;
     private final Key[] written = new Key[SAMPLE];
     private long writeCount;
@@ -35,7 +33,7 @@ final class SplitPolicy {
 
     SplitPolicy(Replica replica) {
         this.replica = replica;
-        this.settings = replica.services().settings();
+        this.policy = replica.services().settings().placement();
         this.coolNanos = replica.services().loop().nanos();
         this.writes = new Rate(coolNanos);
         this.span = replica.span();
@@ -67,11 +65,9 @@ final class SplitPolicy {
     List<Key> choose(long nowNanos, double readMicros) {
         RangeState state = replica.state();
         boolean ground = replica.kind() == RangeKind.GROUND;
-        double size = Math.max(
-                state.items() / (double) (settings.get(Setting.RANGE_MAX_ITEMS) * (ground ? 1 : HOME_SIZE_FACTOR)),
-                state.bytes() / (double) settings.get(Setting.RANGE_MAX_BYTES));
-        double writeHeat = writes.perSecond() / settings.get(Setting.RANGE_HOT_WRITES);
-        double readHeat = readMicros / 1000 / settings.get(Setting.RANGE_HOT_READ_MS);
+        double size = policy.fullness(replica.kind(), (double) state.items(), (double) state.bytes());
+        double writeHeat = replica.replicas().importing() ? 0 : policy.heat(writes.perSecond(), 0);
+        double readHeat = policy.heat(0, readMicros);
         double heat = ground ? writeHeat + readHeat : 0;
         if (heat <= 1) {
             coolNanos = Math.max(coolNanos, nowNanos);

@@ -1,0 +1,50 @@
+package dev.meander.server.cluster;
+
+import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.placement.Forecast;
+import dev.meander.protocol.RangeKind;
+import java.util.List;
+
+/** An import that has asked for a layout. It need not say when it ends, or dies: the count of items shows that. */
+final class BulkImport {
+    private static final long START_NANOS = 90 * Timing.SECOND;
+    private static final long STALL_NANOS = 30 * Timing.SECOND;
+    private static final long PAUSE_NANOS = 3 * Timing.SECOND;
+    private static final double DONE = 0.999;
+    /** Less growth than this is ordinary traffic. */
+    private static final long STEP_ITEMS = 10_000;
+
+    final Forecast forecast;
+
+    private long itemsBefore = -1;
+    private long items;
+    private long grewNanos;
+    private boolean started;
+
+    BulkImport(Forecast forecast, long nowNanos) {
+        this.forecast = forecast;
+        grewNanos = nowNanos;
+    }
+
+    boolean isFlowing(long nowNanos) {
+        return nowNanos - grewNanos < (started ? PAUSE_NANOS : STALL_NANOS);
+    }
+
+    /** False once it is over. */
+    boolean follow(List<RangeState> ranges, long nowNanos) {
+        long held = ranges.stream()
+                .filter(state -> RangeKind.of(state.range()) == RangeKind.GROUND)
+                .mapToLong(state -> state.load().getItems())
+                .sum();
+        if (itemsBefore < 0) {
+            itemsBefore = held;
+            items = held;
+        } else if (held >= items + Math.min(STEP_ITEMS, forecast.items() / 20 + 1)) {
+            items = held;
+            grewNanos = nowNanos;
+            started = true;
+        }
+        return held - itemsBefore < DONE * forecast.items()
+                && nowNanos - grewNanos < (started ? STALL_NANOS : START_NANOS);
+    }
+}
