@@ -9,13 +9,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The names that a query has delivered, in 12.5 to 15.6 bytes each. It keeps 84 bits of two unrelated hashes, so that
- * the chance of mistaking any name of a 100-million-item answer for another is below one in a billion.
+ * The names that a query has delivered, in 10.6 to 15.9 bytes each. It keeps 77 bits of two unrelated hashes, so the
+ * chance that an answer of five million items mistakes any name for another is below one in ten billion.
  */
 final class SeenNames {
     private static final HashFunction FIRST = Hashing.farmHashFingerprint64();
     /** Growing one segment at a time keeps each pause, and the memory held twice, small. */
-    private static final int SEGMENTS = 16;
+    private static final int SEGMENTS = 32;
 
     private static final int GROUP = 64;
     private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -33,7 +33,7 @@ final class SeenNames {
     SeenNames(int seed, int expected) {
         second = Hashing.murmur3_32_fixed(seed);
         for (int i = 0; i < SEGMENTS; i++) {
-            segments[i] = new Segment(8 + expected / (SEGMENTS / 2));
+            segments[i] = new Segment(1 + expected / (4 * SEGMENTS));
         }
     }
 
@@ -57,7 +57,7 @@ final class SeenNames {
             }
             touched += sum;
             for (int i = 0; i < size; i++) {
-                if (!segment(groupExtras[i]).add(groupPrints[i], (short) groupExtras[i])) {
+                if (!segment(groupExtras[i]).add(groupPrints[i], tag(groupExtras[i]))) {
                     repeats.set(first + i);
                 }
             }
@@ -69,8 +69,7 @@ final class SeenNames {
         int idBytes = name.bytes().length - name.idOffset();
         int extra = second.hashBytes(name.bytes(), name.idOffset(), idBytes).asInt();
         long print = fingerprint(salt(name.layer()), name.bytes(), name.idOffset(), idBytes);
-        Segment segment = segment(extra);
-        return segment.prints[segment.slot(print, (short) extra)] != 0;
+        return segment(extra).contains(print, tag(extra));
     }
 
     long bytes() {
@@ -78,11 +77,11 @@ final class SeenNames {
         for (Segment segment : segments) {
             slots += segment.prints.length;
         }
-        return slots * (Long.BYTES + Short.BYTES);
+        return slots * (Long.BYTES + 1);
     }
 
     private Segment segment(int extra) {
-        return segments[extra >>> 28];
+        return segments[extra >>> 27];
     }
 
     /** Keeps the same id in two layers apart. */
@@ -90,68 +89,106 @@ final class SeenNames {
         return salts.computeIfAbsent(layer, key -> salts.size() * ODD);
     }
 
-    /** Never 0, which marks an empty slot. */
     private static long fingerprint(long salt, byte[] bytes, int idOffset, int idBytes) {
-        long print = FIRST.hashBytes(bytes, idOffset, idBytes).asLong() + salt;
-        return print == 0 ? 1 : print;
+        return FIRST.hashBytes(bytes, idOffset, idBytes).asLong() + salt;
     }
 
-    /** Linear probing. Slots follow the order of the fingerprints, so growing reads and writes in sequence. */
-    private static final class Segment {
-        long[] prints;
-        short[] extras;
-        int size;
+    private static int tag(int extra) {
+        return Math.max(1, extra & 0xFF);
+    }
 
-        Segment(int slots) {
-            prints = new long[slots];
-            extras = new short[slots];
+    /**
+     * Buckets of eight slots. One word holds a bucket's eight one-byte tags, so a new name is compared with all of them
+     * at once, and reads a fingerprint only where a tag matches. Tag 0 marks a free slot.
+     */
+    private static final class Segment {
+        private static final long ONES = 0x0101010101010101L;
+        private static final long HIGHS = 0x8080808080808080L;
+        private static final int SLOTS = Long.BYTES;
+        private static final double MAX_LOAD = 0.85;
+
+        long[] tags;
+        long[] prints;
+        int room;
+
+        Segment(int buckets) {
+            tags = new long[buckets];
+            prints = new long[buckets * SLOTS];
+            room = (int) (MAX_LOAD * prints.length);
         }
 
-        boolean add(long print, short extra) {
-            int slot = slot(print, extra);
-            if (prints[slot] != 0) {
+        boolean add(long print, int tag) {
+            if (contains(print, tag)) {
                 return false;
             }
-            prints[slot] = print;
-            extras[slot] = extra;
-            if (++size * 5L > prints.length * 4L) {
+            put(print, tag);
+            if (room == 0) {
                 grow();
             }
             return true;
         }
 
-        /** Where the entry is, or the empty slot where it belongs. */
-        int slot(long print, short extra) {
-            int slot = home(print);
-            while (prints[slot] != 0 && (prints[slot] != print || extras[slot] != extra)) {
-                slot = slot + 1 == prints.length ? 0 : slot + 1;
+        boolean contains(long print, int tag) {
+            for (int bucket = home(print); ; bucket = after(bucket)) {
+                long word = tags[bucket];
+                long differing = word ^ (tag * ONES);
+                // Marks each zero byte, and at times one above it, which the test inside rules out.
+                for (long marks = (differing - ONES) & ~differing & HIGHS; marks != 0; marks &= marks - 1) {
+                    int slot = Long.numberOfTrailingZeros(marks) / 8;
+                    if (prints[bucket * SLOTS + slot] == print && tagAt(word, slot) == tag) {
+                        return true;
+                    }
+                }
+                if (used(word) < SLOTS) {
+                    return false;
+                }
             }
-            return slot;
         }
 
         long touch(long print) {
-            int slot = home(print);
-            return prints[slot] + prints[Math.min(slot + 7, prints.length - 1)] + extras[slot];
+            int bucket = home(print);
+            return tags[bucket] + prints[bucket * SLOTS + SLOTS / 2];
+        }
+
+        private void put(long print, int tag) {
+            int bucket = home(print);
+            while (used(tags[bucket]) == SLOTS) {
+                bucket = after(bucket);
+            }
+            int slot = used(tags[bucket]);
+            tags[bucket] |= (long) tag << (8 * slot);
+            prints[bucket * SLOTS + slot] = print;
+            room--;
+        }
+
+        /** Buckets follow the order of the fingerprints, so this reads and writes in sequence. */
+        private void grow() {
+            // Small tables double: their bytes do not matter, and their time does.
+            Segment grown = new Segment(tags.length + (tags.length < 1024 ? tags.length : tags.length / 2));
+            for (int bucket = 0; bucket < tags.length; bucket++) {
+                for (int slot = 0; slot < used(tags[bucket]); slot++) {
+                    grown.put(prints[bucket * SLOTS + slot], tagAt(tags[bucket], slot));
+                }
+            }
+            tags = grown.tags;
+            prints = grown.prints;
+            room = grown.room;
         }
 
         private int home(long print) {
-            return (int) (((print >>> 32) * prints.length) >>> 32);
+            return (int) (((print >>> 32) * tags.length) >>> 32);
         }
 
-        private void grow() {
-            long[] oldPrints = prints;
-            short[] oldExtras = extras;
-            // Small tables double: their bytes do not matter, and their time does.
-            int slots = oldPrints.length + (oldPrints.length < 16_384 ? oldPrints.length : oldPrints.length / 4);
-            prints = new long[slots];
-            extras = new short[slots];
-            for (int i = 0; i < oldPrints.length; i++) {
-                if (oldPrints[i] != 0) {
-                    int slot = slot(oldPrints[i], oldExtras[i]);
-                    prints[slot] = oldPrints[i];
-                    extras[slot] = oldExtras[i];
-                }
-            }
+        private int after(int bucket) {
+            return bucket + 1 == tags.length ? 0 : bucket + 1;
+        }
+
+        private static int used(long word) {
+            return SLOTS - Long.numberOfLeadingZeros(word) / 8;
+        }
+
+        private static int tagAt(long word, int slot) {
+            return (int) (word >>> (8 * slot)) & 0xFF;
         }
     }
 }
