@@ -58,7 +58,7 @@ final class SnapshotReceiver {
     void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
         Runnable accept = () -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
         Transfer transfer = transfers.remove(chunk.getTransfer());
-        String refusal = chunk.hasRecord() ? refusal(chunk.getRecord()) : null;
+        String refusal = chunk.hasRecord() ? refusal(chunk.getRecord(), chunk.getIfAbsent()) : null;
         if (refusal == null && chunk.getNumber() == 0) {
             long range = chunk.getRecord().getRange().getId();
             transfers
@@ -89,7 +89,7 @@ final class SnapshotReceiver {
         }
     }
 
-    private @Nullable String refusal(ReplicaRecord record) {
+    private @Nullable String refusal(ReplicaRecord record, boolean ifAbsent) {
         RangeDescriptor range = record.getRange();
         Replica existing = replicas.get(range.getId());
         if (Ids.nodeOf(record.getReplica()) != services.node()
@@ -101,7 +101,7 @@ final class SnapshotReceiver {
             return "this disk is not ready";
         }
         if (existing != null
-                && (existing.self() != record.getReplica()
+                && (ifAbsent || existing.self() != record.getReplica()
                         || existing.standing != Standing.ACTIVE
                         || existing.raft().commit() >= record.getRaft().getBaseIndex())) {
             return "the replica does not need this copy";
