@@ -54,15 +54,19 @@ class RebalancingScenarioTest {
                 () -> key(bike(stage.world.random().nextInt(8)), stage.world.pick(List.of(WEST, EAST))),
                 SECONDS);
         meddler.start();
-        SimClient reader = stage.cluster.addClient(options -> options);
+        // The far reader's answers come in many pages, with time for a whole move between any two.
+        SimClient near = stage.cluster.addClient(options -> options);
+        SimClient far = stage.cluster.addClient(options -> options.withPageBytes(60));
+        stage.cluster.network.lag(far.computer, 15 * MILLIS);
         while (stage.world.now() < end) {
-            Result result = reader.readNow(Question.search(stage.town.whole()));
+            Result result = stage.world.pick(List.of(near, far)).readNow(Question.search(stage.town.whole()));
             assertThat(result.error()).isNull();
             assertThat(result.hits()).map(hit -> Name.of(hit.item())).hasSize(8).doesNotHaveDuplicates();
         }
         meddler.stop();
         stage.cluster.network.setWeather(Weather.FAIR);
         Map<String, Long> counts = stage.finish();
+        assertThat(counts.get("read.from-several-servers")).isPositive();
         assertThat(counts.get("read.chased")).isPositive();
         assertThat(counts.get("replica_moves")).isGreaterThan(5);
     }

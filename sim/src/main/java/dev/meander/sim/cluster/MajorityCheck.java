@@ -42,16 +42,12 @@ public final class MajorityCheck {
 
     public void run() {
         SimClient client = cluster.addClient(options -> options);
-        cluster.await(
-                "ranges to come to rest",
-                120,
-                () -> new RestCheck(cluster).unrest().isEmpty());
         client.writeNow(Edit.put(new Name("probes", "first"), place));
-        cluster.await(
-                "ranges to come to rest",
-                120,
-                () -> new RestCheck(cluster).unrest().isEmpty());
         Key key = name.stored().groundKey(place.cell());
+        cluster.await(
+                "a moment with three plain replicas",
+                120,
+                () -> cluster.fullyReplicated() && RestCheck.isSteady(cluster.rangeOf(key)));
         List<RangeDescriptor> before = cluster.ranges(Span.GROUND);
         List<Machine> victims = new ArrayList<>(cluster.holders(cluster.rangeOf(key)));
         Collections.shuffle(victims, world.random());

@@ -47,13 +47,8 @@ public final class RestCheck {
         }
         List<RangeDescriptor> ranges = cluster.ranges(Span.ALL);
         for (RangeDescriptor range : ranges) {
-            if (Wire.replicas(range.getMembers()).size() != SimCluster.REPLICAS
-                    || range.getMembers().getOldVotersCount() > 0
-                    || range.getLeaving() != 0) {
-                return Optional.of("a move is unfinished in range " + range.getId());
-            }
-            if (range.hasMerge() || range.getFrozenInto() != 0) {
-                return Optional.of("a merge is unfinished in range " + range.getId());
+            if (!isSteady(range)) {
+                return Optional.of("a move or a merge is unfinished in range " + range.getId());
             }
         }
         Set<RangeDescriptor> current = Set.copyOf(ranges);
@@ -70,5 +65,14 @@ public final class RestCheck {
                 .map(local -> local.hint().getRange())
                 .collect(toSet());
         return led.equals(current) ? Optional.empty() : Optional.of("a range has no leader");
+    }
+
+    static boolean isSteady(RangeDescriptor range) {
+        return Wire.replicas(range.getMembers()).size() == SimCluster.REPLICAS
+                && range.getMembers().getOldVotersCount() == 0
+                && range.getJoining() == 0
+                && range.getLeaving() == 0
+                && !range.hasMerge()
+                && range.getFrozenInto() == 0;
     }
 }

@@ -142,6 +142,7 @@ public final class SimClient {
 
     private List<Hit> hits(Answer answer) {
         world.count("read.chased", answer.explain().chases());
+        world.count("read.from-several-servers", answer.serversContacted() > 1 ? 1 : 0);
         return answer.hits();
     }
 
