@@ -5,7 +5,6 @@ import static dev.meander.server.cluster.ClusterService.failed;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.Policy;
 import dev.meander.protocol.ClusterMap;
@@ -127,10 +126,7 @@ final class Controller {
         Server.State wanted = request.getCancel() ? Server.State.ACTIVE : Server.State.DRAINING;
         int left = replicasOn(server);
         if (server.getState() != wanted) {
-            long others = roster.states().stream()
-                    .map(ServerState::server)
-                    .filter(other -> other.getState() == Server.State.ACTIVE && other.getId() != server.getId())
-                    .count();
+            long others = roster.activeBesides(server);
             if (wanted == Server.State.DRAINING && others < policy.minReplicas()) {
                 return failed(
                         Failure.Code.CONFLICT,

@@ -93,6 +93,16 @@ final class Roster {
         return byName.get(name);
     }
 
+    /** Leaves out those that are only proposed as draining or gone too. */
+    long activeBesides(Server server) {
+        return members.values().stream()
+                .map(member -> member.server)
+                .filter(other -> other.getId() != server.getId() && other.getState() == Server.State.ACTIVE)
+                .map(other -> proposals.get(other.getId()))
+                .filter(proposal -> proposal == null || proposal.server.getState() == Server.State.ACTIVE)
+                .count();
+    }
+
     /** Every server that was ever listed, also those that are gone. */
     List<ServerState> states() {
         long now = host.loop().nanos();

@@ -1,0 +1,329 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Wire;
+import dev.meander.server.Node;
+import dev.meander.server.cluster.ClusterService;
+import dev.meander.server.config.NodeConfig;
+import dev.meander.server.config.Settings;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.SimDisk;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.World;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.JoinRequest;
+import dev.meander.wire.LayoutRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.OrderBatch;
+import dev.meander.wire.Report;
+import dev.meander.wire.StatusRequest;
+import dev.meander.wire.WireKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Servers with the wrong folders, names and addresses, and the requests that an operator makes. */
+class MembershipScenarioTest {
+    private final World world = new World(1, null);
+    private final SimNetwork network = new SimNetwork(world, 4 << 20);
+    private final Map<String, Computer> computers = new HashMap<>();
+    private final SimLoop operatorLoop = new SimLoop(network.add("operator", 0));
+    private final Calls operator = new Calls(operatorLoop, network.attach(operatorLoop));
+
+    /** A server process and its folder. It is restarted when it gives its disk up, as the launcher does. */
+    private final class Process implements Node.Owner {
+        final SimDisk.Drive drive = new SimDisk.Drive();
+        NodeConfig config;
+        SimLoop loop;
+        SimDisk disk;
+        Node node;
+        String refusal = "";
+        int rebuilds;
+
+        Process start(String name, String zone, String computer, List<String> seeds, boolean found) {
+            String address = computer(computer).address();
+            List<String> join =
+                    seeds.stream().map(seed -> computer(seed).address()).toList();
+            config = new NodeConfig(name, zone, address, address, join, found, new Settings(Map.of()));
+            return run(computer(computer));
+        }
+
+        Process run(Computer computer) {
+            loop = new SimLoop(computer);
+            disk = new SimDisk(loop, drive);
+            node = new Node(config, loop, network.attach(loop), disk, this);
+            node.start();
+            return this;
+        }
+
+        void stop() {
+            disk.fail();
+            network.kill(loop, false);
+        }
+
+        @Override
+        public void rebuild(String reason) {
+            rebuilds++;
+            stop();
+            drive.image = new DiskImage();
+            world.after(SECONDS, () -> run(computer(config.listen().replace(":7000", ""))));
+        }
+
+        @Override
+        public void refuse(String reason) {
+            refusal = reason;
+            stop();
+        }
+    }
+
+    private Computer computer(String name) {
+        return computers.computeIfAbsent(name, key -> network.add(name, 0));
+    }
+
+    /** Servers n0, n1, ... on computers named by the prefix, in three zones. */
+    private List<Process> cluster(String prefix, int servers) {
+        List<Process> cluster = IntStream.range(0, servers)
+                .mapToObj(i -> new Process().start("n" + i, "z" + i % 3, prefix + i, seeds(prefix), i == 0))
+                .toList();
+        awaitSettled(cluster.getFirst(), servers);
+        return cluster;
+    }
+
+    private static List<String> seeds(String prefix) {
+        return List.of(prefix + 0, prefix + 1, prefix + 2);
+    }
+
+    private Message ask(Process server, ControlRequest.Builder request) {
+        List<Message> reply = new ArrayList<>();
+        operator.call(server.config.listen(), Message.newBuilder().setControl(request), 10 * SECONDS, reply::add);
+        await(() -> !reply.isEmpty());
+        return reply.getFirst();
+    }
+
+    private ClusterStatus status(Process server) {
+        return ask(server, ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+                .getControlReply()
+                .getStatus();
+    }
+
+    private Message drain(Process server, String name, boolean cancel) {
+        return ask(
+                server,
+                ControlRequest.newBuilder()
+                        .setDrain(DrainRequest.newBuilder().setName(name).setCancel(cancel)));
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, 60 * SECONDS)).isTrue();
+    }
+
+    private ClusterStatus awaitStatus(Process server, Predicate<ClusterStatus> wanted) {
+        ClusterStatus status = status(server);
+        for (int second = 0; second < 90 && !wanted.test(status); second++) {
+            world.runFor(SECONDS);
+            status = status(server);
+        }
+        assertThat(status).matches(wanted);
+        return status;
+    }
+
+    private ClusterStatus awaitSettled(Process server, int servers) {
+        return awaitStatus(
+                server,
+                status -> status.getSettled() && status.getProblemsCount() == 0 && status.getNodesCount() == servers);
+    }
+
+    @Test
+    void aFolderOfAnotherClusterIsRefusedAndHarmsNeither() {
+        List<Process> ours = cluster("a", 3);
+        List<Process> theirs = cluster("b", 3);
+        Process stray = theirs.get(2);
+        stray.stop();
+        ours.get(2).stop();
+        stray.start("n2", "z2", "a2", seeds("a"), false);
+        await(() -> !stray.refusal.isEmpty());
+        assertThat(stray.refusal).contains("another cluster");
+        assertThat(status(theirs.getFirst()).getNodes(2).getAddress()).isEqualTo("b2:7000");
+        ours.get(2).run(computer("a2"));
+        awaitSettled(ours.getFirst(), 3);
+    }
+
+    @Test
+    void aStrayAtTheOnlySeedAddressStopsNobody() {
+        List<Process> ours = cluster("a", 3);
+        ours.forEach(Process::stop);
+        new Process().start("n0", "z0", "a0", List.of(), true);
+        world.runFor(3 * SECONDS);
+        ours.get(1).start("n1", "z1", "a1", List.of("a0"), false);
+        world.runFor(10 * SECONDS);
+        ours.get(2).start("n2", "z2", "a2", List.of("a0"), false);
+        awaitStatus(ours.get(1), ClusterStatus::getServing);
+        assertThat(ours).allMatch(server -> server.refusal.isEmpty());
+    }
+
+    @Test
+    void aSecondServerOfOneNameIsRefused() {
+        List<Process> ours = cluster("a", 3);
+        Process twin = new Process().start("n1", "z1", "twin", seeds("a"), false);
+        await(() -> !twin.refusal.isEmpty());
+        assertThat(twin.refusal).contains("already named n1");
+        assertThat(awaitSettled(ours.getFirst(), 3).getNodes(1).getAddress()).isEqualTo("a1:7000");
+    }
+
+    @Test
+    void aReplacedServerThatComesBackDoesNotEvictItsSuccessor() {
+        List<Process> ours = cluster("a", 3);
+        Process old = ours.get(1);
+        old.stop();
+        Process successor = new Process().start("n1", "z1", "spare", seeds("a"), false);
+        awaitSettled(ours.getFirst(), 3);
+        awaitStatus(ours.getFirst(), status -> status.getNodes(1).getAddress().equals("spare:7000"));
+        old.run(computer("a1"));
+        await(() -> !old.refusal.isEmpty());
+        assertThat(old.rebuilds).isOne();
+        assertThat(successor.rebuilds).isZero();
+        assertThat(awaitSettled(ours.getFirst(), 3).getNodes(1).getAddress()).isEqualTo("spare:7000");
+    }
+
+    @Test
+    void aWholeClusterMovesToNewAddresses() {
+        List<Process> ours = cluster("a", 6);
+        ours.forEach(Process::stop);
+        IntStream.range(0, 6).forEach(i -> ours.get(i).start("n" + i, "z" + i % 3, "b" + i, seeds("b"), false));
+        assertThat(awaitSettled(ours.get(4), 6).getNodesList())
+                .allMatch(node -> node.getAddress().startsWith("b"));
+    }
+
+    @Test
+    void theMapSpreadsAfterARestartWithoutTheControlRange() {
+        List<Process> ours = cluster("a", 12);
+        ClusterStatus before = status(ours.getFirst());
+        List<String> lost = before.getRangesList().getLast().getReplicasList().subList(0, 2);
+        ours.forEach(Process::stop);
+        List<Process> left = new ArrayList<>();
+        for (int i = 0; i < ours.size(); i++) {
+            if (!lost.contains("n" + i)) {
+                left.add(ours.get(i).run(computer("a" + i)));
+            }
+        }
+        world.runFor(10 * SECONDS);
+        for (Process server : left) {
+            assertThat(server.node.host().map().routes(Span.ALL)).hasSize(before.getRangeCount());
+        }
+        ClusterStatus status = status(left.getLast());
+        assertThat(status.getCurrent()).isFalse();
+        assertThat(status.getRangeCount()).isEqualTo(before.getRangeCount());
+        assertThat(status.getProblems(0).getRemedy()).contains(lost);
+    }
+
+    @Test
+    void aDeadServerIsNamedAndThenReplacedInTheControlRangeToo() {
+        List<Process> ours = cluster("a", 6);
+        ours.getFirst().stop();
+        awaitStatus(
+                ours.getLast(),
+                status -> status.getProblemsList().stream()
+                        .anyMatch(problem -> problem.getWhat().equals("Servers that are down: n0.")));
+        ClusterStatus status = awaitStatus(
+                ours.getLast(), now -> now.getSettled() && now.getNodes(0).getReplicas() == 0);
+        assertThat(status.getRangesList()).allMatch(range -> range.getReplicasCount() == 3);
+    }
+
+    @Test
+    void aDrainedServerLeavesOnceItIsSwitchedOff() {
+        List<Process> ours = cluster("a", 4);
+        Process asked = ours.getLast();
+        assertThat(drain(asked, "nobody", false).getFailure().getCode()).isEqualTo(Failure.Code.INVALID);
+        drain(asked, "n0", false);
+        awaitStatus(asked, status -> status.getNodes(0).getState().equals("drained"));
+        world.runFor(2 * SECONDS);
+        assertThat(drain(asked, "n0", false).getControlReply().getDrain().getDone())
+                .isTrue();
+        assertThat(drain(asked, "n1", false).getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
+
+        drain(asked, "n0", true);
+        assertThat(awaitSettled(asked, 4).getNodes(0).getReplicas()).isPositive();
+        drain(asked, "n0", false);
+        awaitStatus(asked, status -> status.getNodes(0).getState().equals("drained"));
+        ours.getFirst().stop();
+        awaitSettled(asked, 3);
+    }
+
+    @Test
+    void twoDrainsAtOnceCannotLeaveTooFewServers() {
+        List<Process> ours = cluster("a", 4);
+        assertThat(drain(ours.getFirst(), "n3", false).hasFailure()).isFalse();
+        assertThat(drain(ours.getFirst(), "n2", false).getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
+    }
+
+    @Test
+    void aLayoutOfKeysThatAreNotGroundIsRefused() {
+        LayoutRequest.Builder layout =
+                LayoutRequest.newBuilder().setItems(1_000_000).addSample(Wire.of(Span.HOMES.start()));
+        Process server = cluster("a", 3).getLast();
+        assertThat(ask(server, ControlRequest.newBuilder().setLayout(layout))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(Failure.Code.INVALID);
+        layout.setSample(0, WireKey.newBuilder().setCell(-1));
+        assertThat(ask(server, ControlRequest.newBuilder().setLayout(layout)).hasFailure())
+                .isTrue();
+    }
+
+    @Test
+    void eachRequestNeedsItsAccess() {
+        ClusterService service =
+                new ClusterService(cluster("a", 3).getFirst().node.host());
+        Map<ControlRequest.Builder, Link.Access> needs = Map.of(
+                ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()), Link.Access.READ,
+                ControlRequest.newBuilder().setLayout(LayoutRequest.getDefaultInstance()), Link.Access.WRITE,
+                ControlRequest.newBuilder().setDrain(DrainRequest.getDefaultInstance()), Link.Access.ADMIN,
+                ControlRequest.newBuilder().setJoin(JoinRequest.getDefaultInstance()), Link.Access.PEER,
+                ControlRequest.newBuilder().setReport(Report.getDefaultInstance()), Link.Access.PEER,
+                ControlRequest.newBuilder().setOrders(OrderBatch.getDefaultInstance()), Link.Access.PEER);
+        needs.forEach((request, needed) -> {
+            for (Link.Access access : Link.Access.values()) {
+                Caller caller = new Caller(access, new ArrayList<>());
+                service.handle(
+                        caller,
+                        Message.newBuilder()
+                                .setCall(1)
+                                .setControl(request.setDirect(true))
+                                .build());
+                assertThat(caller.got.stream()
+                                .anyMatch(reply -> reply.getFailure().getCode() == Failure.Code.UNAUTHORIZED))
+                        .isEqualTo(access.compareTo(needed) < 0);
+            }
+        });
+    }
+
+    private record Caller(Link.Access access, List<Message> got) implements Link {
+        @Override
+        public void send(Message message) {
+            got.add(message);
+        }
+
+        @Override
+        public boolean writable() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
