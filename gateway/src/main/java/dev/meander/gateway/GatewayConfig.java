@@ -15,20 +15,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record GatewayConfig(
         ClientOptions client, String http, @Nullable String resp, int threads, Security security, long bufferBytes) {
+    private static final long QUARTER_HEAP = Runtime.getRuntime().maxMemory() / 4;
+
     public GatewayConfig {
         if (threads < 1 || bufferBytes < 1) {
             throw new IllegalArgumentException("a gateway needs at least one thread, and some memory for buffers");
         }
     }
 
-    /** With the client's defaults, and a third of the heap for buffers. */
+    /** With a quarter of the heap for buffers, and another for answers that are being gathered to be sorted. */
     public GatewayConfig(List<String> join, String http, @Nullable String resp, int threads, Security security) {
         this(
-                ClientOptions.of(join),
+                ClientOptions.of(join).withMaxAnswerBytes(QUARTER_HEAP / Math.max(1, threads)),
                 http,
                 resp,
                 threads,
                 security,
-                Runtime.getRuntime().maxMemory() / 3);
+                QUARTER_HEAP);
     }
 }

@@ -66,7 +66,7 @@ class LiveMapTest {
         browser.findElement(By.id("map")).click();
         Rig.await("the answer is shown", () -> text("#summary").startsWith("1 item within"));
         assertThat(text("#results")).contains(MARKUP + "/" + MARKUP + MARKUP);
-        assertThat(text("#asked")).matches("Asked \\d servers?(n\\d)+");
+        assertThat(text("#asked")).matches("\\d+ ranges?, \\d servers? asked(n\\d)+");
         assertThat(paintedTiles()).as("the covering").isGreaterThan(groundTiles);
         new Actions(browser)
                 .moveToElement(browser.findElement(By.id("map")), 1, 0)
@@ -74,7 +74,7 @@ class LiveMapTest {
         Rig.await("the item's tooltip is shown", () -> text(".leaflet-tooltip").contains(MARKUP));
         assertThat(browser.findElements(By.tagName("img"))).isEmpty();
 
-        rig.fill("crowd", 6000, -31, 19, 1);
+        Rig.fill(rig.client, "crowd", 6000, -31, 19, "");
         Rig.await("the split is announced", () -> text("#events").contains("split"));
         assertThat(browser.manage().logs().get("browser").getAll())
                 .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))

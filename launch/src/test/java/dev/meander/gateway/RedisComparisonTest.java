@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,28 +23,20 @@ import org.junit.jupiter.api.io.TempDir;
 class RedisComparisonTest {
     private static final long SEED = Long.getLong("seed", 1);
     private static final int COMMANDS = Integer.getInteger("commands", 2500);
-    /** Longitude and latitude: a city, the antimeridian, the far north and the origin. */
-    private static final double[][] PLACES = {{13.4, 52.5}, {179.999, -16.8}, {20, 78}, {0, 0}};
+    /** Longitude, latitude and scale: a city, the antimeridian, the far north, the origin and a continent. */
+    private static final double[][] PLACES = {
+        {13.4, 52.5, 1}, {179.999, -16.8, 1}, {20, 78, 1}, {0, 0, 1}, {170, 45, 100}
+    };
 
     private final SplittableRandom random = new SplittableRandom(SEED);
 
     @Test
     void repliesMatch(Rig rig, @TempDir Path dir) throws Exception {
-        int port;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
-        Process redis = new ProcessBuilder(
-                        Rig.program("redis-server").toString(), "--port", "" + port, "--bind", "127.0.0.1")
-                .directory(dir.toFile())
-                .start();
-        try {
-            assertThat(redis.inputReader().lines().anyMatch(line -> line.contains("Ready to accept")))
-                    .isTrue();
+        try (RealRedis redis = RealRedis.start(dir)) {
             for (int version = 2; version <= 3; version++) {
                 List<String> commands =
                         Stream.generate(this::command).limit(COMMANDS).toList();
-                List<Object> expected = replies(port, version, commands);
+                List<Object> expected = replies(redis.port(), version, commands);
                 List<Object> actual = replies(rig.respPort(), version, commands);
                 for (int i = 0; i < COMMANDS; i++) {
                     assertThat(comparable(commands.get(i), actual.get(i)))
@@ -56,8 +46,6 @@ class RedisComparisonTest {
                 assertThat(expected.stream().filter(reply -> reply instanceof List<?> list && list.size() > 3))
                         .hasSizeGreaterThan(COMMANDS / 20);
             }
-        } finally {
-            redis.destroyForcibly().waitFor();
         }
     }
 
@@ -72,12 +60,13 @@ class RedisComparisonTest {
             case 7 -> random.nextInt(15) == 0 ? "DEL" + key + "compared0 absent" : "ZCARD" + key;
             case 8 -> pick("GEOPOS", "GEOHASH") + key + some(this::member);
             case 9 -> "GEODIST" + key + member() + " " + member() + pick("", " m", " KM", " ft", " mi");
-            case 10, 11 -> pick("GEORADIUS", "georadius_ro") + key + point(place) + " " + size(1) + options();
-            case 12 -> pick("GEORADIUSBYMEMBER", "GEORADIUSBYMEMBER_RO") + key + member() + " " + size(1) + options();
+            case 10, 11 -> pick("GEORADIUS", "georadius_ro") + key + point(place) + " " + size(place, 1) + options();
+            case 12 ->
+                pick("GEORADIUSBYMEMBER", "GEORADIUSBYMEMBER_RO") + key + member() + " " + size(place, 1) + options();
             case 13 -> mistake(key);
             default ->
                 "GEOSEARCH" + key + pick("FROMLONLAT " + point(place), "FROMMEMBER " + member())
-                        + pick(" BYRADIUS " + size(1), " BYBOX " + size(2)) + options();
+                        + pick(" BYRADIUS " + size(place, 1), " BYBOX " + size(place, 2)) + options();
         };
     }
 
@@ -104,22 +93,25 @@ class RedisComparisonTest {
     }
 
     private String point(int place) {
-        double spread = Math.pow(10, random.nextInt(-4, 0));
+        double spread = PLACES[place][2] * Math.pow(10, random.nextInt(-4, 0));
         double lon = Math.IEEEremainder(PLACES[place][0] + random.nextDouble(-spread, spread), 360);
         return lon + " " + (PLACES[place][1] + random.nextDouble(-spread, spread));
     }
 
-    private String size(int dimensions) {
+    private String size(int place, int dimensions) {
         String unit = pick("m", "km", "ft", "mi");
-        double scale = Math.pow(10, random.nextDouble(1, 4.5)) / (unit.equals("m") || unit.equals("ft") ? 1 : 1000);
+        double scale = PLACES[place][2]
+                * Math.pow(10, random.nextDouble(1, 4.5))
+                / (unit.equals("m") || unit.equals("ft") ? 1 : 1000);
         return scale + (dimensions == 2 ? " " + scale * random.nextDouble(0.2, 5) : "") + " " + unit;
     }
 
+    /** A sorted search always shows its distances, since only they tell which members are tied. */
     private String options() {
         String count = " COUNT " + random.nextInt(1, 12);
-        return pick("", " ASC", " DESC")
-                + pick("", "", count, count, count + " ANY")
-                + pick("", " WITHDIST")
+        String order = pick("", "", " ASC", " DESC") + pick("", "", "", count, count, count + " ANY");
+        return order
+                + (order.isEmpty() ? pick("", " WITHDIST") : " WITHDIST")
                 + pick("", " WITHCOORD")
                 + pick("", " WITHHASH");
     }
@@ -136,7 +128,7 @@ class RedisComparisonTest {
         return choices[random.nextInt(choices.length)];
     }
 
-    /** Leaves out what Redis does not promise: which members ANY picks, and the order of an unsorted search. */
+    /** Leaves out what Redis does not promise: which members ANY picks, and the order of unsorted or tied ones. */
     private static Object comparable(String command, Object reply) {
         if (!(reply instanceof List<?> members) || !command.matches("(?i)GEO(SEARCH|RADIUS).*")) {
             return reply;
@@ -144,9 +136,23 @@ class RedisComparisonTest {
         if (command.contains(" ANY")) {
             return members.size();
         }
-        return command.matches(".* (ASC|DESC|COUNT).*")
-                ? members
-                : members.stream().map(Object::toString).sorted().toList();
+        if (!command.matches(".* (ASC|DESC|COUNT).*")) {
+            return members.stream().map(Object::toString).sorted().toList();
+        }
+        List<Object> distances =
+                members.stream().map(RedisComparisonTest::distance).toList();
+        boolean cut = command.contains(" COUNT " + members.size() + " ");
+        return List.of(
+                distances,
+                members.stream()
+                        .filter(member -> !cut || !distance(member).equals(distances.getLast()))
+                        .map(Object::toString)
+                        .sorted()
+                        .toList());
+    }
+
+    private static Object distance(Object member) {
+        return ((List<?>) member).get(1);
     }
 
     private static List<Object> replies(int port, int version, List<String> commands) throws IOException {

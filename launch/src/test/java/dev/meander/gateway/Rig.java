@@ -60,9 +60,9 @@ final class Rig implements AutoCloseable {
     }
 
     /** Scatters items 0, 1... over the square degree north-east of the point. */
-    void fill(String layer, int count, double lat, double lon, int valueBytes) {
+    static void fill(MeanderClient client, String layer, int count, double lat, double lon, String text) {
         SplittableRandom random = new SplittableRandom(count);
-        byte[] value = "v".repeat(valueBytes).getBytes(UTF_8);
+        byte[] value = text.getBytes(UTF_8);
         List<Write> writes = IntStream.range(0, count)
                 .mapToObj(i -> Write.put(layer, "" + i, lat + random.nextDouble(), lon + random.nextDouble(), value))
                 .toList();

@@ -32,7 +32,7 @@ class StreamingTest {
     @BeforeAll
     static void start() {
         rig = new Rig(1, Map.of());
-        rig.fill("big", ITEMS, 50, 50, 1500);
+        Rig.fill(rig.client, "big", ITEMS, 50, 50, "v".repeat(1500));
     }
 
     @AfterAll

@@ -2,6 +2,8 @@ package dev.meander.gateway.resp;
 
 import static dev.meander.gateway.common.Errors.invalid;
 
+import dev.meander.client.Search;
+import dev.meander.geo.Geo;
 import org.jspecify.annotations.Nullable;
 
 /** The arguments of GEOSEARCH or of a GEORADIUS command. */
@@ -69,9 +71,32 @@ final class GeoQuery {
         }
     }
 
-    /** No point of the shape is farther from its centre. A box's is reached by going north or south, then across. */
-    double reachMeters() {
-        return radiusMeters >= 0 ? radiusMeters : widthMeters / 2 + heightMeters / 2;
+    /** A circle that holds every item that snaps into the shape. */
+    Search circleAround(Point from) {
+        // Any point of a box is reached by going north or south, then across.
+        double reach = radiusMeters >= 0 ? radiusMeters : widthMeters / 2 + heightMeters / 2;
+        return Search.circle(from.lat(), from.lon(), radians(reach) * Geo.EARTH_RADIUS_METERS);
+    }
+
+    /** The same, but a box where that fits more tightly. */
+    Search areaAround(Point from) {
+        if (radiusMeters >= 0) {
+            return circleAround(from);
+        }
+        double halfHeight = Math.toDegrees(radians(heightMeters / 2));
+        double south = Math.max(-90, from.lat() - halfHeight);
+        double north = Math.min(90, from.lat() + halfHeight);
+        double narrowest = Math.cos(Math.toRadians(Math.max(-south, north)));
+        double sine = Math.sin(radians(widthMeters / 2) / 2) / narrowest;
+        if (sine > 0.9) {
+            return Search.box(south, -180, north, 180);
+        }
+        double halfWidth = Math.toDegrees(2 * Math.asin(sine));
+        return Search.box(
+                south,
+                Math.IEEEremainder(from.lon() - halfWidth, 360),
+                north,
+                Math.IEEEremainder(from.lon() + halfWidth, 360));
     }
 
     /** Redis measures a box's width at the latitude of the point. */
@@ -80,6 +105,11 @@ final class GeoQuery {
                 ? meters <= radiusMeters
                 : from.metersNorthOrSouthTo(point) <= heightMeters / 2
                         && point.metersTo(new Point(point.lat(), from.lon())) <= widthMeters / 2;
+    }
+
+    /** With a margin for snapping. */
+    private static double radians(double meters) {
+        return Math.min(Math.PI, (meters + Point.SNAP_METERS) / Point.EARTH_RADIUS_METERS);
     }
 
     private boolean readShape(String word, Arguments arguments) {

@@ -25,6 +25,8 @@ final class GeoSearch {
     private static final int MAX_MATCHES = 1_000_000;
     /** What a match costs in memory beyond its id, with its text in the reply. */
     private static final int MATCH_BYTES = 160;
+    /** Past this many, as in a long thin box, reading the whole shape is likely to be cheaper. */
+    private static final int MAX_NEIGHBOURS = 100_000;
     /** Extra neighbours to ask for, since snapping may reorder those that are nearly tied. */
     private static final int SPARE_NEIGHBOURS = 4;
     /** Bounds the search for ties, which on a pile of items would otherwise read the pile. */
@@ -45,7 +47,7 @@ final class GeoSearch {
     private final RespConnection connection;
     private final GeoQuery query;
     private final Point centre;
-    private final Search circle;
+
     private final List<Match> matches = new ArrayList<>();
     private long heldBytes;
 
@@ -53,10 +55,6 @@ final class GeoSearch {
         this.connection = connection;
         this.query = query;
         this.centre = centre;
-        double radians = Math.min(4, (query.reachMeters() + Point.SNAP_METERS) / Point.EARTH_RADIUS_METERS);
-        this.circle = Search.circle(centre.lat(), centre.lon(), radians * Geo.EARTH_RADIUS_METERS)
-                .layers(query.layer)
-                .withoutValues();
     }
 
     static CompletableFuture<Reply> run(RespConnection connection, Arguments arguments) {
@@ -85,7 +83,7 @@ final class GeoSearch {
 
     private CompletableFuture<Reply> run() {
         boolean nearest = query.count > 0
-                && query.count <= MAX_MATCHES
+                && query.count <= MAX_NEIGHBOURS
                 && (query.any || query.order == GeoQuery.Order.NEAREST_FIRST);
         return (nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll())
                 .whenComplete((done, thrown) -> connection.release(heldBytes))
@@ -94,23 +92,29 @@ final class GeoSearch {
 
     /** Asks for more neighbours until those that it has not seen cannot be among the best. */
     private CompletableFuture<Void> gatherNearest(int limit) {
-        return connection.client().search(circle.nearest(limit)).thenCompose(answer -> {
-            matches.clear();
-            double farthest = gather(answer) * Point.EARTH_RADIUS_METERS / Geo.EARTH_RADIUS_METERS;
-            trim(NEAREST);
-            boolean settled = matches.size() == query.count
-                    && (query.any
-                            || limit - query.count >= MAX_SPARE_FOR_TIES
-                            || matches.getLast().meters < farthest - Point.SNAP_METERS);
-            if (settled || answer.size() < limit) {
-                return completedFuture(null);
-            }
-            return gatherNearest(Math.max(2 * limit, query.count + MAX_SPARE_FOR_TIES));
-        });
+        matches.clear();
+        if (limit > MAX_NEIGHBOURS) {
+            return gatherAll();
+        }
+        return connection
+                .client()
+                .search(bare(query.circleAround(centre)).nearest(limit))
+                .thenCompose(answer -> {
+                    double farthest = gather(answer) * Point.EARTH_RADIUS_METERS / Geo.EARTH_RADIUS_METERS;
+                    trim(NEAREST);
+                    boolean settled = matches.size() == query.count
+                            && (query.any
+                                    || limit - query.count >= MAX_SPARE_FOR_TIES
+                                    || matches.getLast().meters < farthest - Point.SNAP_METERS);
+                    if (settled || answer.size() < limit) {
+                        return completedFuture(null);
+                    }
+                    return gatherNearest(Math.max(2 * limit, query.count + MAX_SPARE_FOR_TIES));
+                });
     }
 
     private CompletableFuture<Void> gatherAll() {
-        Pages<Answer> pages = connection.client().stream(circle);
+        Pages<Answer> pages = connection.client().stream(bare(query.areaAround(centre)));
         return gatherRest(pages).whenComplete((done, thrown) -> pages.close());
     }
 
@@ -157,6 +161,10 @@ final class GeoSearch {
         return last;
     }
 
+    private Search bare(Search area) {
+        return area.layers(query.layer).withoutValues();
+    }
+
     private Comparator<Match> order() {
         return query.order == GeoQuery.Order.FARTHEST_FIRST ? FARTHEST : NEAREST;
     }
@@ -169,7 +177,7 @@ final class GeoSearch {
     }
 
     private void write(ReplyWriter out) {
-        if (query.order != GeoQuery.Order.NONE) {
+        if (query.order != GeoQuery.Order.NONE || query.count > 0) {
             trim(order());
         }
         int extras = (query.withDistance ? 1 : 0) + (query.withHash ? 1 : 0) + (query.withPoint ? 1 : 0);

@@ -1,4 +1,4 @@
-// What is drawn under the markers: land, and stretches of the curve.
+// What is drawn under the markers: the sea, and stretches of the curve.
 
 import {indexOf, positionOfPoint} from './curve.js';
 
@@ -66,8 +66,8 @@ function paint(tile, positions, stretches) {
   tile.getContext('2d').putImageData(image, 0, 0);
 }
 
-/** The countries of a TopoJSON file, as one layer. */
-export function landLayer({arcs, transform: {scale, translate}, objects}, options) {
+/** A shape that covers the world, with a hole for each country of a TopoJSON file. */
+export function seaLayer({arcs, transform: {scale, translate}, objects}, options) {
   const lines = arcs.map(arc => {
     let x = 0, y = 0;
     return arc.map(([dx, dy]) => [(y += dy) * scale[1] + translate[1], (x += dx) * scale[0] + translate[0]]);
@@ -76,7 +76,8 @@ export function landLayer({arcs, transform: {scale, translate}, objects}, option
   const polygons = objects.countries.geometries
     .filter(country => country.properties.name !== 'Antarctica') // It circles the pole, which the projection lacks.
     .flatMap(country => country.type === 'Polygon' ? [country.arcs] : country.arcs);
-  return L.polygon(polygons.map(rings => rings.map(ring)), options);
+  const world = [[-90, -900], [90, -900], [90, 900], [-90, 900]];
+  return L.polygon([world, ...polygons.flat().map(ring)], options);
 }
 
 /** Lets a ring run past the antimeridian instead of jumping across the map. */

@@ -2,24 +2,24 @@
 
 import {changesBetween, nameOf} from './changes.js';
 import {indexOf, positionOf, positionOfKey, widthOf} from './curve.js';
-import {CurveLayer, landLayer} from './layers.js';
+import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
 import {$, api, colourOf, compact, element, plural, serverLabel, tinted} from './view.js';
 
 const POLL_MS = 1000;
 const EVENTS_SHOWN = 8;
-const LAST_LAND_ZOOM = 8;
+const LAST_SEA_ZOOM = 7;
 const HEAT_RAMP = [[40, 60, 130], [130, 60, 170], [230, 80, 100], [255, 160, 50], [255, 240, 140]];
 
 const map = L.map('map', {minZoom: 2, maxZoom: 20, worldCopyJump: true, fadeAnimation: false});
-const ground = new CurveLayer({zIndex: 1, attribution: 'Land: Natural Earth'});
+const ground = new CurveLayer({attribution: 'Land: Natural Earth'});
 let nodes = [], ranges = [];
 
 followAddress();
 ground.addTo(map);
 L.control.scale({imperial: false}).addTo(map);
 enableSearch(map);
-addLand();
+addSea();
 poll();
 addEventListener('hashchange', followAddress);
 $('colour').addEventListener('change', paintRanges);
@@ -37,13 +37,18 @@ function followAddress() {
   map.setView([lat, lon], zoom);
 }
 
-async function addLand() {
-  map.createPane('land').style.zIndex = 150;
-  const land = landLayer(await api('map/countries-110m.json'),
-    {pane: 'land', interactive: false, color: '#8294b8', weight: 0.7, fillColor: '#39486a', fillOpacity: 1});
-  const showIfFineEnough = () => map.getZoom() <= LAST_LAND_ZOOM ? land.addTo(map) : land.remove();
-  map.on('zoomend', showIfFineEnough);
-  showIfFineEnough();
+/** The sea dims the ranges, so that land stands out. Closer in, where its coast is too rough, all is half dimmed. */
+async function addSea() {
+  map.createPane('sea').style.zIndex = 250;
+  const sea = seaLayer(await api('map/countries-110m.json'), {pane: 'sea', interactive: false,
+    color: '#0b1220', opacity: 0.45, weight: 0.7, fillColor: '#0b1220', fillOpacity: 0.78});
+  const suitZoom = () => {
+    const far = map.getZoom() <= LAST_SEA_ZOOM;
+    map[far ? 'addLayer' : 'removeLayer'](sea);
+    ground.setOpacity(far ? 1 : 0.6);
+  };
+  map.on('zoomend', suitZoom);
+  suitZoom();
 }
 
 async function poll() {
@@ -115,7 +120,7 @@ function paintRanges() {
     const server = choice === 'leader' ? leader : replicas.find(name => inZone.has(name));
     const warmth = Math.round(Math.sqrt(heat / hottest) * (HEAT_RAMP.length - 1));
     const colour = choice === 'heat' ? HEAT_RAMP[warmth] : up.has(server) ? colourOf(server) : [110, 110, 110];
-    return {from, to, fill: [...colour, choice === 'heat' ? 70 + 30 * warmth : 78], edge: [...colour, 235]};
+    return {from, to, fill: [...colour, choice === 'heat' ? 170 + 15 * warmth : 135], edge: [...colour.map(c => c + 40), 255]};
   }));
 }
 

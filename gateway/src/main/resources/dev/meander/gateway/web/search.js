@@ -7,7 +7,7 @@ import {$, api, element, metres, plural, serverLabel} from './view.js';
 const AUTO_RADIUS_PIXELS = 80;
 
 export function enableSearch(map) {
-  const covering = new CurveLayer({zIndex: 2});
+  const covering = new CurveLayer({pane: 'overlayPane', zIndex: 0});
   const marks = L.layerGroup().addTo(map);
   let centre, newest = 0;
 
@@ -38,13 +38,14 @@ export function enableSearch(map) {
       {from: positionOfKey(start), to: positionOfKey(end), fill: [255, 255, 255, 36], edge: [255, 255, 255, 130]})));
     for (const item of items) {
       const lon = item.lon + 360 * Math.round((centre.lng - item.lon) / 360);
-      L.circleMarker([item.lat, lon], {radius: 2.5, weight: 0.7, color: '#0b1220', fillColor: '#fff', fillOpacity: 1})
+      L.circleMarker([item.lat, lon], {radius: 2, weight: 0.5, color: '#0b1220', fillColor: '#fff', fillOpacity: 1})
         .bindTooltip(element('span', '', `${item.layer}/${item.id} ${valueOf(item)}`))
         .addTo(marks);
     }
-    $('summary').textContent = `${plural(count, 'item')} within ${metres(radius)}, `
-      + `from ${plural(explain.ranges.length, 'range')} in ${millis.toFixed(0)} ms`;
-    $('asked').replaceChildren(`Asked ${plural(explain.servers.length, 'server')}`, ...explain.servers.map(serverLabel));
+    const found = count === Number($('limit').value) ? `Nearest ${count}` : plural(count, 'item');
+    $('summary').textContent = `${found} within ${metres(radius)}, in ${millis.toFixed(0)} ms`;
+    $('asked').replaceChildren(`${plural(explain.ranges.length, 'range')}, ${plural(explain.servers.length, 'server')} asked`,
+      ...explain.servers.map(serverLabel));
     $('results').replaceChildren(...items.map(item => element('li', '',
       element('span', 'dim', metres(item.distance_m)),
       element('span', 'name', `${item.layer}/${item.id}`),
