@@ -71,7 +71,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--speed", paramLabel = "X", description = "Play the file X times as fast. Default: 1.")
     private double speed = 1;
 
-    @Option(names = "--checks", paramLabel = "N", description = "Answers checked a second. Default: 200.")
+    @Option(
+            names = "--checks",
+            paramLabel = "N",
+            description = "Answers checked a second, over all shards. Default: 200.")
     private double checksPerSecond = 200;
 
     @Option(names = "--no-load", description = "The items are there, loaded by another number of shards.")
@@ -112,7 +115,7 @@ public final class BenchCommand implements Callable<Integer> {
             Bench bench = new Bench(
                     clients.all(),
                     target.cluster.clientOptions().timeout(),
-                    checksPerSecond,
+                    checksPerSecond / target.shard().count(),
                     target::servers,
                     (tally, second) -> output.progress(Figures.line(Figures.of(second, tally))));
             return file != null ? report(bench.run(file, start(), watch(bench)).result(), Map.of()) : generate(bench);

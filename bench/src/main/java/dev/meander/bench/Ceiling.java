@@ -37,6 +37,10 @@ final class Ceiling {
             if (!right) {
                 break;
             }
+            if (trials.size() == 1) {
+                // It ran on code that was still being compiled, and a failure would cap the whole search.
+                continue;
+            }
             passed = good ? rate : passed;
             failed = good ? failed : rate;
             rate = Double.isInfinite(failed) ? passed * 2 : passed == 0 ? failed / 2 : Math.sqrt(passed * failed);

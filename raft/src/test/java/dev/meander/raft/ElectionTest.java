@@ -75,6 +75,17 @@ class ElectionTest {
     }
 
     @Test
+    void requestsForVotesWaitForTheSync() {
+        group.replica(2).diskStalled = true;
+        group.raft(2).campaign();
+        group.settle();
+        assertThat(group.delivered).isEmpty();
+        group.replica(2).diskStalled = false;
+        group.settle();
+        assertThat(group.leaders()).containsExactly(2L);
+    }
+
+    @Test
     void aTransferWaitsForItsTargetToCatchUp() {
         group.isolate(3);
         long index = group.write(1);

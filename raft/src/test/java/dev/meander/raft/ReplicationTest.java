@@ -60,6 +60,21 @@ class ReplicationTest {
     }
 
     @Test
+    void anOldSyncDoesNotVouchForTheEntryThatReplacedItsOwn() {
+        Replica follower = group.replica(3);
+        group.isolate(3);
+        follower.diskStalled = true;
+        // The new term is a write of its own, between those of the two entries.
+        group.deliver(appendOfEntryThree(2, 2));
+        group.deliver(appendOfEntryThree(3, 3).toBuilder().clearEntries().build());
+        group.deliver(appendOfEntryThree(3, 3));
+        follower.syncOne();
+        follower.syncOne();
+        group.settle();
+        assertThat(group.dropped).extracting(RaftMessage::getIndex).containsExactly(2L);
+    }
+
+    @Test
     void nothingIsAcknowledgedInATermThatIsNotSynced() {
         group.write(1);
         group.isolate(3);

@@ -8,6 +8,7 @@ import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** Counts and histograms that add up over seconds, clients and machines. Not thread-safe. */
+@SuppressWarnings("EnumOrdinal") // Only an index in memory: files use the names.
 public final class Tally {
     /** Things that are summed. */
     public enum Count {

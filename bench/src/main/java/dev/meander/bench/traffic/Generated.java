@@ -89,8 +89,12 @@ public final class Generated implements Workload {
 
     @Override
     public void forEachInitial(Operation.Query query, double radiusMeters, LongConsumer visitor) {
+        double reach = World.latitudeReach(radiusMeters);
         world.forEachAround(query.centre(), radiusMeters, item -> {
-            if (query.covers(layer(item)) && vouchesFor(item)) {
+            // A large city's tile holds far more than a small circle, and judging an item costs more than placing it.
+            if (query.covers(layer(item))
+                    && vouchesFor(item)
+                    && Math.abs(world.position(item).lat() - query.centre().lat()) <= reach) {
                 visitor.accept(item);
             }
         });

@@ -11,6 +11,8 @@ public sealed interface Operation {
     long atNanos();
 
     /**
+     * A search of a circle.
+     *
      * @param layer null for all
      * @param limit 0 for everything in the circle
      */
@@ -33,6 +35,8 @@ public sealed interface Operation {
     }
 
     /**
+     * A put or a delete.
+     *
      * @param item its number in the {@link Workload}
      * @param result null for a delete
      */

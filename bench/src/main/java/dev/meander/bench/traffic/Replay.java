@@ -124,7 +124,7 @@ public final class Replay implements Workload {
                 .filter(Query.class::isInstance)
                 .map(Query.class::cast)
                 .toList();
-        int count = (int) (asked.size() * (warmUpNanos / Math.max(1e9, durationNanos())));
+        int count = (int) (asked.size() * (warmUpNanos / Math.max(1e9, (double) durationNanos())));
         return IntStream.range(0, count).mapToObj(i -> {
             Query query = asked.get(i % asked.size());
             long at = -warmUpNanos + warmUpNanos / count * i;
