@@ -28,6 +28,12 @@ public enum Setting {
             1000,
             3_600_000,
             "How long notes and receipts are kept; bounds a query's duration and a write's retries"),
+    PACE_MICROS(
+            "replication.pace-us",
+            500,
+            0,
+            100_000,
+            "On a busy server, the time between its rounds of log writes and messages to peers"),
     CHECKPOINT_MS("checkpoint.ms", 500, 10, 60_000, "Time between checkpoints"),
     MEMORY_MB("memory.mb", 0, 0, 1 << 24, "Memory for ranges, past which cold ones stay on disk; 0 for half the heap"),
     SNAPSHOT_MB_PER_S("snapshot.mb-per-s", 64, 1, 100_000, "The rate at which one server sends copies of ranges"),

@@ -77,7 +77,7 @@ public final class ControlState implements RangeState {
     }
 
     @Override
-    public RangeState splitOff(Key from) {
+    public RangeState splitOff(Key from, Changes changes) {
         throw new IllegalStateException("the control range never splits");
     }
 

@@ -14,12 +14,12 @@ import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Fetched;
+import dev.meander.wire.Note;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class GroundState implements RangeState {
     private final Counters counters;
     private Span span;
     private @Nullable GroundIndex index;
-    private Notes notes = new Notes();
+    private Notes notes;
     private Completions completions = new Completions();
     /** Only a merge can bring both copies of an item in mid-move into one range. */
     private boolean mayRepeat;
@@ -47,6 +47,7 @@ public final class GroundState implements RangeState {
         this.lastNote = meta.getMark();
         this.forgotten = meta.getForgotten();
         this.floor = meta.getFloor();
+        this.notes = new Notes(span.start());
     }
 
     GroundIndex index() {
@@ -54,27 +55,29 @@ public final class GroundState implements RangeState {
     }
 
     /** The notes that are not known to have been complete before that time. */
-    void forEachNoteSince(long nanos, Consumer<Notes.Entry> action) {
+    void forEachNoteSince(long nanos, ObjIntConsumer<NotePage> action) {
         long complete = completions.completeBefore(nanos);
         if (complete < lastNote) {
             notes.forEachAfter(complete, action);
         }
     }
 
-    Fetched fetch(long cell, ItemName name) {
+    /** What the key holds that is at least as new as that version. */
+    Fetched fetch(long cell, ItemName name, long version) {
         Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
         byte[] row = index().get(cell, name);
-        Notes.Entry note = notes.get(cell, name);
+        Note note = row == null ? notes.newest(cell, name, version) : null;
         if (row != null) {
             fetched.setItem(GroundRows.item(name, row));
         } else if (note != null) {
-            fetched.setNote(note.toWire().setName(name.toWire()));
+            fetched.setNote(note);
         }
         return fetched.build();
     }
 
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
+        notes.dropUnsorted(changes);
         if (command.hasForget()) {
             forget(command.getForget(), changes);
             return null;
@@ -107,16 +110,15 @@ public final class GroundState implements RangeState {
 
     private Result arrive(ItemName name, Change step, Changes changes) {
         long cell = step.getCell();
-        Notes.Entry note = notes.get(cell, name);
-        long held = note != null ? note.version : index().version(cell, name);
+        long held = index().version(cell, name);
+        if (held == 0 && notes.newest(cell, name, step.getVersion()) != null) {
+            return Result.SUPERSEDED;
+        }
         if (held >= step.getVersion()) {
             return held == step.getVersion() ? Result.ARRIVED : Result.SUPERSEDED;
         }
         if (step.getVersion() <= floor) {
             return Result.BELOW_FLOOR;
-        }
-        if (note != null) {
-            notes.remove(note);
         }
         byte[] row = GroundRows.of(name, step);
         index().put(cell, name, row);
@@ -124,44 +126,31 @@ public final class GroundState implements RangeState {
         return Result.ARRIVED;
     }
 
-    /** An empty key needs no note: the item left so long ago that the floor already guards it. */
+    /** An empty key needs no note: this step has been taken before. */
     private void depart(ItemName name, Change step, Changes changes) {
         long cell = step.getOrigin();
-        long held = index().version(cell, name);
-        Notes.Entry note = new Notes.Entry(cell, name);
-        if (held != 0) {
-            if (held >= step.getVersion()) {
-                return;
-            }
-            byte[] row = requireNonNull(index().remove(cell, name));
-            note.fromLat = Rows.lat(row, 0);
-            note.fromLon = Rows.lon(row, 0);
-        } else {
-            Notes.Entry earlier = notes.get(cell, name);
-            if (earlier == null || earlier.version >= step.getVersion()) {
-                return;
-            }
-            notes.remove(earlier);
-            note.fromLat = earlier.fromLat;
-            note.fromLon = earlier.fromLon;
+        byte[] row = index().remove(cell, name);
+        if (row == null) {
+            return;
         }
-        note.number = ++lastNote;
-        note.version = step.getVersion();
-        note.deleted = step.getDeleted();
-        note.toLat = step.getLat();
-        note.toLon = step.getLon();
-        note.toCell = step.getCell();
-        notes.add(note);
-        changes.putRow(note.key(), name.bytes(), GroundRows.of(note));
+        if (Rows.version(row, 0) >= step.getVersion()) {
+            // So rare that putting it back is cheaper than always looking first.
+            index().put(cell, name, row);
+            return;
+        }
+        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0));
+        changes.deleteRow(name.groundKey(cell), name.bytes());
     }
 
     private void forget(long number, Changes changes) {
+        counters.add(NOTES_FORGOTTEN, Math.max(0, number - forgotten));
         forgotten = Math.max(forgotten, number);
-        notes.forgetUpTo(number, note -> {
-            floor = Math.max(floor, note.version);
-            changes.deleteRow(note.key(), note.name.bytes());
-            counters.count(NOTES_FORGOTTEN);
-        });
+        floor = Math.max(floor, notes.forgetUpTo(number, changes));
+    }
+
+    @Override
+    public void save(Changes changes) {
+        notes.save(changes);
     }
 
     private void recount() {
@@ -205,15 +194,14 @@ public final class GroundState implements RangeState {
     public Loader loader() {
         return new Loader() {
             final GroundIndex loaded = new GroundIndex();
-            final List<Notes.Entry> loadedNotes = new ArrayList<>();
+            final Notes loadedNotes = new Notes(span.start());
             final LongStream.Builder hashes = LongStream.builder();
-            Notes sortedNotes = new Notes();
             boolean repeats;
 
             @Override
             public void row(Key key, byte[] name, byte[] value) {
-                if (GroundRows.isNote(value)) {
-                    loadedNotes.add(new Notes.Entry(key.cell(), new ItemName(name), GroundRows.note(value)));
+                if (Notes.isPage(name)) {
+                    loadedNotes.load(key, value);
                 } else {
                     loaded.put(key.cell(), new ItemName(name), value);
                     hashes.add(key.hash());
@@ -222,7 +210,7 @@ public final class GroundState implements RangeState {
 
             @Override
             public void end() {
-                sortedNotes = new Notes(loadedNotes);
+                loadedNotes.sort();
                 long[] sorted = hashes.build().sorted().toArray();
                 for (int i = 1; i < sorted.length; i++) {
                     repeats |= sorted[i] == sorted[i - 1];
@@ -231,7 +219,7 @@ public final class GroundState implements RangeState {
 
             @Override
             public void install() {
-                adopt(loaded, sortedNotes, repeats);
+                adopt(loaded, loadedNotes, repeats);
             }
         };
     }
@@ -247,7 +235,7 @@ public final class GroundState implements RangeState {
     @Override
     public void evict() {
         index = null;
-        notes = new Notes();
+        notes = new Notes(span.start());
     }
 
     @Override
@@ -256,9 +244,9 @@ public final class GroundState implements RangeState {
     }
 
     @Override
-    public RangeState splitOff(Key from) {
+    public RangeState splitOff(Key from, Changes changes) {
         GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
-        right.adopt(index().splitOff(from), notes.splitOff(from), mayRepeat);
+        right.adopt(index().splitOff(from), notes.splitOff(from, changes), mayRepeat);
         right.completions = completions.inherited();
         span = new Span(span.start(), from);
         recount();

@@ -2,142 +2,184 @@ package dev.meander.server.ground;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
 import dev.meander.wire.Note;
-import dev.meander.wire.StoredNote;
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A range's notes, by key and in the order that they were made, so the recent and the old are both at hand. */
+/**
+ * A range's notes in the order that they were made. There is no index by key: only a note at least as new as a given
+ * version ever matters, and since versions follow time, those are among the last few. A note stays when something newer
+ * comes to its key, which is harmless, as it leads to that in the end.
+ *
+ * <p>Each page is stored as one row at the range's first key, under a name that no item can have.
+ */
 final class Notes {
-    /** Equal to any other note at the same key. */
-    static final class Entry {
-        final long cell;
-        final ItemName name;
-        long number;
-        long version;
-        double fromLat;
-        double fromLon;
-        boolean deleted;
-        double toLat;
-        double toLon;
-        long toCell;
-        /** Something newer has taken its key. */
-        boolean replaced;
+    private record Position(NotePage page, int end) {}
 
-        Entry(long cell, ItemName name) {
-            this.cell = cell;
-            this.name = name;
-        }
+    private final Key start;
+    private final List<NotePage> pages = new ArrayList<>();
+    private long bytes;
+    private long highestVersion;
+    /** After a merge, the stored pages that have been sorted into new ones. The next change replaces them on disk. */
+    private List<NotePage> unsorted = List.of();
 
-        Entry(long cell, ItemName name, StoredNote stored) {
-            this(cell, name);
-            Note note = stored.getNote();
-            number = stored.getNumber();
-            version = note.getVersion();
-            fromLat = note.getFromLat();
-            fromLon = note.getFromLon();
-            deleted = note.getDeleted();
-            toLat = note.getToLat();
-            toLon = note.getToLon();
-            toCell = note.getToCell();
-        }
+    Notes(Key start) {
+        this.start = start;
+    }
 
-        Key key() {
-            return name.groundKey(cell);
-        }
+    static boolean isPage(byte[] rowName) {
+        return rowName[0] == 0;
+    }
 
-        /** Without the name, which a stored row has in its key. */
-        Note.Builder toWire() {
-            return Note.newBuilder()
-                    .setVersion(version)
-                    .setFromLat(fromLat)
-                    .setFromLon(fromLon)
-                    .setDeleted(deleted)
-                    .setToLat(toLat)
-                    .setToLon(toLon)
-                    .setToCell(toCell);
-        }
+    /** Rows come in key order, which for one key is the order of numbers. */
+    void load(Key key, byte[] row) {
+        pages.add(new NotePage(key, row));
+        grew(row.length);
+    }
 
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Entry entry && cell == entry.cell && name.equals(entry.name);
-        }
-
-        @Override
-        public int hashCode() {
-            return Long.hashCode(cell) ^ name.hashCode();
+    /** After loading. A merge leaves pages at two keys, whose numbers interleave. */
+    void sort() {
+        if (pages.stream().anyMatch(page -> !page.key.equals(start))) {
+            unsorted = List.copyOf(pages);
+            List<Position> all = takeAll();
+            all.sort(Comparator.comparingLong(note -> note.page.number(note.end)));
+            all.forEach(this::copy);
         }
     }
 
-    private static final int BYTES_EACH = 200;
-
-    private final Map<Entry, Entry> byKey = new HashMap<>();
-    private final ArrayDeque<Entry> inOrder = new ArrayDeque<>();
-
-    Notes() {}
-
-    Notes(List<Entry> loaded) {
-        loaded.stream().sorted(Comparator.comparingLong(entry -> entry.number)).forEach(this::add);
+    /** Before any change. Not done by {@link #sort}, so that what is stored depends on the log alone. */
+    void dropUnsorted(Changes changes) {
+        unsorted.forEach(page -> changes.deleteRow(page.key, rowName(page)));
+        unsorted = List.of();
     }
 
     long memoryBytes() {
-        return (long) inOrder.size() * BYTES_EACH;
+        return bytes;
     }
 
+    /** The newest note at this key, if its version is at least the given one. */
     @Nullable
-    Entry get(long cell, ItemName name) {
-        return byKey.isEmpty() ? null : byKey.get(new Entry(cell, name));
-    }
-
-    /** Its number must be the highest yet, and its key free. */
-    void add(Entry entry) {
-        byKey.put(entry, entry);
-        inOrder.add(entry);
-    }
-
-    void remove(Entry entry) {
-        entry.replaced = true;
-        byKey.remove(entry);
-    }
-
-    void forEachAfter(long number, Consumer<Entry> action) {
-        for (Iterator<Entry> newestFirst = inOrder.descendingIterator(); newestFirst.hasNext(); ) {
-            Entry entry = newestFirst.next();
-            if (entry.number <= number) {
-                return;
+    Note newest(long cell, ItemName name, long version) {
+        for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
+            NotePage page = pages.get(i);
+            for (int end = page.highestVersion < version ? 0 : page.end(); end > 0; end = page.previous(end)) {
+                if (page.version(end) >= version && page.isAt(end, cell, name)) {
+                    return page.toWire(end);
+                }
             }
-            if (!entry.replaced) {
-                action.accept(entry);
+        }
+        return null;
+    }
+
+    /** Its number must be the highest yet. */
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon) {
+        NotePage page = lastPage(number);
+        int before = page.end();
+        page.add(number, name, step, fromLat, fromLon);
+        grew(page.end() - before);
+    }
+
+    /** Newest first. */
+    void forEachAfter(long number, ObjIntConsumer<NotePage> action) {
+        for (NotePage page : pages.reversed()) {
+            for (int end = page.end(); end > 0; end = page.previous(end)) {
+                if (page.number(end) <= number) {
+                    return;
+                }
+                action.accept(page, end);
             }
         }
     }
 
-    void forgetUpTo(long number, Consumer<Entry> forgotten) {
-        while (!inOrder.isEmpty() && inOrder.element().number <= number) {
-            Entry entry = inOrder.remove();
-            if (!entry.replaced) {
-                byKey.remove(entry);
-                forgotten.accept(entry);
+    /** Returns the highest version among the notes forgotten. */
+    long forgetUpTo(long number, Changes changes) {
+        long highest = 0;
+        int gone = 0;
+        List<Position> kept = new ArrayList<>();
+        for (; gone < pages.size() && pages.get(gone).firstNumber <= number; gone++) {
+            NotePage page = pages.get(gone);
+            for (int end = page.end(); end > 0; end = page.previous(end)) {
+                if (page.number(end) <= number) {
+                    highest = Math.max(highest, page.version(end));
+                } else {
+                    kept.add(new Position(page, end));
+                }
             }
+            bytes -= page.end();
+            changes.deleteRow(page.key, rowName(page));
         }
+        pages.subList(0, gone).clear();
+        if (!kept.isEmpty()) {
+            NotePage rest = new NotePage(start, kept.getLast().page.number(kept.getLast().end));
+            kept.reversed().forEach(note -> rest.add(note.page, note.end));
+            rest.highestSoFar = rest.highestVersion;
+            bytes += rest.end();
+            pages.addFirst(rest);
+            save(rest, changes);
+        }
+        return highest;
     }
 
-    Notes splitOff(Key from) {
-        Notes right = new Notes();
-        inOrder.removeIf(entry -> {
-            if (!entry.replaced && !entry.key().isBefore(from)) {
-                right.add(entry);
-                return true;
-            }
-            return entry.replaced;
-        });
-        right.inOrder.forEach(byKey::remove);
+    Notes splitOff(Key from, Changes changes) {
+        dropUnsorted(changes);
+        pages.forEach(page -> changes.deleteRow(page.key, rowName(page)));
+        Notes right = new Notes(from);
+        for (Position note : takeAll()) {
+            (note.page.origin(note.end).isBefore(from) ? this : right).copy(note);
+        }
+        save(changes);
+        right.save(changes);
         return right;
+    }
+
+    /** Writes the pages that have changed, which are the last ones. */
+    void save(Changes changes) {
+        for (int i = pages.size() - 1; i >= 0 && pages.get(i).unsaved && unsorted.isEmpty(); i--) {
+            save(pages.get(i), changes);
+        }
+    }
+
+    private static void save(NotePage page, Changes changes) {
+        page.unsaved = false;
+        changes.putRow(page.key, rowName(page), page.array(), 0, page.end());
+    }
+
+    private List<Position> takeAll() {
+        List<Position> newestFirst = new ArrayList<>();
+        forEachAfter(0, (page, end) -> newestFirst.add(new Position(page, end)));
+        pages.clear();
+        bytes = 0;
+        return newestFirst.reversed();
+    }
+
+    private void copy(Position note) {
+        lastPage(note.page.number(note.end)).add(note.page, note.end);
+        grew(note.end - note.page.previous(note.end));
+    }
+
+    private void grew(int added) {
+        bytes += added;
+        highestVersion = Math.max(highestVersion, pages.getLast().highestVersion);
+        pages.getLast().highestSoFar = highestVersion;
+    }
+
+    /** Notes of one number, which a merge can bring, share a page, so that pages have different names. */
+    private NotePage lastPage(long number) {
+        NotePage last = pages.isEmpty() ? null : pages.getLast();
+        if (last == null || (last.end() >= NotePage.FULL_BYTES && last.number(last.end()) != number)) {
+            last = new NotePage(start, number);
+            pages.add(last);
+        }
+        return last;
+    }
+
+    private static byte[] rowName(NotePage page) {
+        return ByteBuffer.allocate(9).put((byte) 0).putLong(page.firstNumber).array();
     }
 }

@@ -23,6 +23,7 @@ import dev.meander.wire.FetchReply;
 import dev.meander.wire.FetchRequest;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
+import dev.meander.wire.Note;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
@@ -122,18 +123,22 @@ public final class QueryService {
             QueryRequest request, Area area, LeasedGround ground, long sinceNanos, QueryReply.Builder reply) {
         SpanSet answered = new SpanSet();
         for (Replica replica : ground.used()) {
-            ((GroundState) replica.state()).forEachNoteSince(sinceNanos, note -> {
+            ((GroundState) replica.state()).forEachNoteSince(sinceNanos, (page, end) -> {
                 if (answered.isEmpty()) {
                     reply.getAnsweredList().forEach(span -> answered.add(Wire.span(span)));
                 }
-                if (!note.deleted
-                        && !answered.contains(note.name.groundKey(note.toCell))
-                        && answered.contains(note.key())
-                        && area.contains(note.toLat, note.toLon)
-                        && area.contains(note.fromLat, note.fromLon)
+                if (page.isDeletion(end)
+                        || answered.contains(page.destination(end))
+                        || !answered.contains(page.origin(end))) {
+                    return;
+                }
+                Note note = page.toWire(end);
+                if (area.contains(note.getToLat(), note.getToLon())
+                        && area.contains(note.getFromLat(), note.getFromLon())
                         && (request.getLayersCount() == 0
-                                || request.getLayersList().contains(note.name.layer()))) {
-                    reply.addNotes(note.toWire().setName(note.name.toWire()));
+                                || request.getLayersList()
+                                        .contains(ItemName.of(note.getName()).layer()))) {
+                    reply.addNotes(note);
                     services.counters().count(NOTES_SENT);
                 }
             });
@@ -150,7 +155,7 @@ public final class QueryService {
             boolean leased = replica != null && replica.kind() == RangeKind.GROUND && replica.mayAnswer(nowNanos);
             Fetched fetched;
             if (replica != null && leased && replica.use(nowNanos)) {
-                fetched = ((GroundState) replica.state()).fetch(place.getCell(), name);
+                fetched = ((GroundState) replica.state()).fetch(place.getCell(), name, place.getVersion());
 
             } else if (leased && mayWait) {
                 if (reply.getResultsCount() == 0) {

@@ -18,6 +18,10 @@ final class HomePage {
 
     int used;
     boolean hasReceipts;
+
+    @SuppressWarnings("UnusedVariable") // keeps the reads in find from being optimised away
+    private byte sink;
+
     private byte[] data = new byte[0];
 
     HomePage(int shift) {
@@ -54,6 +58,12 @@ final class HomePage {
 
     /** Where the row is, or -1. */
     int find(long key, byte[] name) {
+        // Hopping from row to row would wait for each cache line in turn; this fetches them all at once.
+        byte touched = 0;
+        for (int at = 0; at < used; at += 64) {
+            touched ^= data[at];
+        }
+        sink = touched;
         for (int at = 0; at < used; at = next(at)) {
             if (key(at) == key
                     && Arrays.equals(

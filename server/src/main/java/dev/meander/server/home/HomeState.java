@@ -291,7 +291,7 @@ public final class HomeState implements RangeState {
     }
 
     @Override
-    public RangeState splitOff(Key from) {
+    public RangeState splitOff(Key from, Changes changes) {
         HomeTable moved = table().splitOff(from.cell());
         long[] totals = moved.count();
         RangeMeta meta = meta().toBuilder()

@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
  * one step, grows without moving rows (extendible hashing), and still lists them in key order, page by page.
  */
 final class HomeTable {
-    private static final int PAGE_BYTES = 1536;
+    private static final int PAGE_BYTES = 1024;
     private static final int PAGE_OVERHEAD_BYTES = 40;
 
     private final long start;
@@ -59,7 +59,7 @@ final class HomeTable {
 
     /** Makes room for this many rows in advance. */
     void presize(long rows) {
-        while (directory.length < rows / 24 && shift > 0) {
+        while (directory.length < rows / 16 && shift > 0) {
             doubleDirectory();
         }
         Arrays.setAll(directory, slot -> new HomePage(shift));

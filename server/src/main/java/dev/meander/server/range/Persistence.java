@@ -140,6 +140,7 @@ public final class Persistence {
             replica.unsaved = false;
             if (replica.standing != Replica.Standing.REMOVED) {
                 long generation = replica.descriptor().getGeneration();
+                replica.state().save(changes);
                 changes.putRecord(replica.id(), replica.record().toByteArray());
                 callbacks.add(() -> {
                     replica.savedGeneration = generation;

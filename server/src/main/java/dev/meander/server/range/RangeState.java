@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a range replicates: ground, homes or the roster. Its meta is always in memory; its rows only while it is
- * resident. It writes every change of a row to the next checkpoint as it makes it, so eviction costs nothing.
+ * resident. It hands changed rows to the next checkpoint as it goes, so eviction costs nothing.
  */
 public interface RangeState {
     /** Makes the state, not resident, of the kind that the span belongs to. */
@@ -44,7 +44,7 @@ public interface RangeState {
     Object apply(Command command, Changes changes);
 
     /** Needs residence. Moves the keys from {@code from} on into a new state. */
-    RangeState splitOff(Key from);
+    RangeState splitOff(Key from, Changes changes);
 
     /** Needs residence. The keys that cut it into even parts. */
     List<Key> quantiles(int parts);
@@ -54,6 +54,9 @@ public interface RangeState {
 
     /** How far this replica has applied the log, and how far it now knows the log to be complete. */
     default void progressed(long applied, long complete, long nowNanos) {}
+
+    /** Adds the rows that it has held back, before a checkpoint or an eviction. */
+    default void save(Changes changes) {}
 
     /** A slice of work that no replica need do at the same time as another. */
     default void tidy(Changes changes) {}

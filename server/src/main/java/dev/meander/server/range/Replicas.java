@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** All the replicas on one server, which never overlap: their birth, their removal, and their turns to work. */
 public final class Replicas {
     private static final int RENEWALS_PER_LEASE = 5;
+    private static final int BURST_ROUNDS = 16;
 
     final Services services;
     final RangeState.Factory states;
@@ -52,6 +53,8 @@ public final class Replicas {
     private final ArrayDeque<Replica> awake = new ArrayDeque<>();
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
     private boolean flushScheduled;
+    private final long paceNanos;
+    private long pacedUntilNanos;
     private long ticks;
     private boolean importing;
 
@@ -60,6 +63,7 @@ public final class Replicas {
             Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> staleDisk) {
         this.services = services;
         this.states = states;
+        this.paceNanos = services.settings().get(Setting.PACE_MICROS) * 1000;
         this.witness = new Witness(this, disk, saved.node(), staleDisk);
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);
@@ -287,10 +291,20 @@ public final class Replicas {
         services.loop().execute(replica::wake);
     }
 
+    /**
+     * A round costs a sync and a system call for each peer, however little it carries, so a busy server spaces its
+     * rounds. An idle one has a burst in hand, enough for all the steps of a write.
+     */
     void flushSoon() {
         if (!flushScheduled) {
             flushScheduled = true;
-            services.loop().execute(this::flush);
+            long wait =
+                    pacedUntilNanos - BURST_ROUNDS * paceNanos - services.loop().nanos();
+            if (wait > 0) {
+                services.loop().schedule(wait, this::flush);
+            } else {
+                services.loop().execute(this::flush);
+            }
         }
     }
 
@@ -310,6 +324,7 @@ public final class Replicas {
             }
         } while (peers.deliverToSelf(inbox));
         flushScheduled = false;
+        pacedUntilNanos = Math.max(pacedUntilNanos, services.loop().nanos()) + paceNanos;
         persistence.flushLog();
         peers.flush();
     }

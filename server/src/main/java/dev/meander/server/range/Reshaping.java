@@ -60,7 +60,7 @@ final class Reshaping {
         boolean leading = parent.raft().isLeader();
         parent.describe(parts.getFirst());
         for (RangeDescriptor part : parts.subList(1, parts.size()).reversed()) {
-            RangeState state = parent.state().splitOff(Wire.span(part).start());
+            RangeState state = parent.state().splitOff(Wire.span(part).start(), replicas.persistence.changes());
             if (replicas.wasRemoved(part.getId(), parent.self())) {
                 replicas.persistence.changes().deleteRows(Wire.span(part));
                 continue;
@@ -79,6 +79,8 @@ final class Reshaping {
         RangeMeta a = left.state().meta();
         RangeMeta b = right.state().meta();
         boolean resident = left.state().resident() || right.state().resident();
+        left.state().save(replicas.persistence.changes());
+        right.state().save(replicas.persistence.changes());
         replicas.retire(right);
         left.describe(merged);
         // Only cold ranges merge, so reading the rows again is cheaper than code that joins two indexes.

@@ -101,6 +101,7 @@ final class Residency {
         for (int i = 0; i < coldestFirst.size() && used > budget; i++) {
             RangeState state = coldestFirst.get(i).state();
             used -= state.memoryBytes();
+            state.save(replicas.persistence.changes());
             state.evict();
             services.counters().count(RANGES_EVICTED);
         }

@@ -101,7 +101,8 @@ final class SnapshotReceiver {
             return "this disk is not ready";
         }
         if (existing != null
-                && (ifAbsent || existing.self() != record.getReplica()
+                && (ifAbsent
+                        || existing.self() != record.getReplica()
                         || existing.standing != Standing.ACTIVE
                         || existing.raft().commit() >= record.getRaft().getBaseIndex())) {
             return "the replica does not need this copy";

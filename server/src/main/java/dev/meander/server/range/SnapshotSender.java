@@ -66,7 +66,12 @@ final class SnapshotSender {
 
         /** The offer costs nothing, so a copy that would be refused is never read. */
         void offer() {
-            call(SnapshotChunk.newBuilder().setRecord(header()).setIfAbsent(!replica.raft().needsSnapshot(target.member)), CHUNK_TIMEOUT_NANOS, this::read);
+            call(
+                    SnapshotChunk.newBuilder()
+                            .setRecord(header())
+                            .setIfAbsent(!replica.raft().needsSnapshot(target.member)),
+                    CHUNK_TIMEOUT_NANOS,
+                    this::read);
         }
 
         ReplicaRecord.Builder header() {

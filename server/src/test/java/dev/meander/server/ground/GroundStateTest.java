@@ -45,14 +45,14 @@ class GroundStateTest {
     @Test
     void aMoveAcrossASplitTakesTwoSteps() {
         step(ground, arrive(1, 10));
-        GroundState east = (GroundState) ground.splitOff(new Key(EAST, 0));
+        GroundState east = (GroundState) ground.splitOff(new Key(EAST, 0), new Changes());
         Change.Builder move = arrive(2, 100).setOrigin(WEST);
 
         assertThat(step(ground, move)).isEqualTo(Result.NOT_HERE);
         assertThat(step(east, move)).isEqualTo(Result.ARRIVED);
         assertThat(step(ground, move.clearArrive())).isEqualTo(Result.DONE);
-        assertThat(ground.fetch(WEST, BIKE).getNote().getToCell()).isEqualTo(EAST);
-        assertThat(east.fetch(EAST, BIKE).getItem().getVersion()).isEqualTo(2);
+        assertThat(ground.fetch(WEST, BIKE, 2).getNote().getToCell()).isEqualTo(EAST);
+        assertThat(east.fetch(EAST, BIKE, 2).getItem().getVersion()).isEqualTo(2);
     }
 
     @Test
@@ -69,7 +69,7 @@ class GroundStateTest {
 
     private List<Long> notesSince(long nanos) {
         List<Long> versions = new ArrayList<>();
-        ground.forEachNoteSince(nanos, note -> versions.add(note.version));
+        ground.forEachNoteSince(nanos, (page, end) -> versions.add(page.version(end)));
         return versions;
     }
 

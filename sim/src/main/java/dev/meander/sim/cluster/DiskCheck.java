@@ -138,7 +138,7 @@ final class DiskCheck {
             return home.exists() ? new Whereabouts(home.cell(), home.version()) : null;
         }
         byte[] bytes = ((ByteString) content).toByteArray();
-        return GroundRows.isNote(bytes) ? null : new Whereabouts(row.key.cell(), Rows.version(bytes, 0));
+        return GroundRows.isItem(row.name.bytes()) ? new Whereabouts(row.key.cell(), Rows.version(bytes, 0)) : null;
     }
 
     /** Empty if the id is not that of a range on this disk. */
