@@ -54,6 +54,7 @@ public final class Leadership {
     /** The last entry that changes the descriptor. One is proposed only when the one before it has been applied. */
     private long reshapeIndex;
 
+    private long freezeIndex;
     private long reviewedGeneration;
     private boolean reviewDue;
 
@@ -76,7 +77,7 @@ public final class Leadership {
         if (!replica.replicas().persistence.hasRoom() || !majorityHasRoom()) {
             return Wire.failure(Failure.Code.UNAVAILABLE, range + " takes no writes while its disks are full");
         }
-        if (raft.transferring() || !raft.hasQuorum() || replica.descriptor().getFrozenInto() != 0) {
+        if (raft.transferring() || !raft.hasQuorum() || isFreezing()) {
             return replica.notLeader();
         }
         if (unappliedBytes > MAX_UNAPPLIED_BYTES) {
@@ -170,6 +171,7 @@ public final class Leadership {
     void reshape(Command command) {
         if (propose(command, result -> {}, () -> {})) {
             reshapeIndex = raft.lastIndex();
+            freezeIndex = command.getRedescribe().getFrozenInto() != 0 ? reshapeIndex : freezeIndex;
         }
     }
 
@@ -264,6 +266,11 @@ public final class Leadership {
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());
+    }
+
+    /** From the moment that the freeze is proposed: a node may merge without applying anything behind it. */
+    private boolean isFreezing() {
+        return replica.applied() < freezeIndex || replica.descriptor().getFrozenInto() != 0;
     }
 
     private boolean majorityHasRoom() {

@@ -334,6 +334,7 @@ public final class Replica implements Output {
             case MERGE -> Reshaping.merge(this, command.getMerge());
             case ACTION_NOT_SET -> {}
             default -> {
+                checkState(descriptor.getFrozenInto() == 0, "range %s changes behind its freeze", id());
                 return state.apply(command, replicas.persistence.changes());
             }
         }
