@@ -213,7 +213,6 @@ abstract class GroundRead<W extends Routed> extends Operation {
         switch (failure.getCode()) {
             case INVALID, TOO_LARGE, UNAUTHORIZED, OUTLASTED -> fail(MeanderException.of(failure));
             case OVERLOADED -> {
-                ask.peer.reportLoad(100);
                 exclude(ask.peer);
                 boolean covered = ask.overdue || awaitsLiveServer() || isBulk();
                 if (!covered && (overloaded || !cluster.overloadRetries.spend())) {
@@ -232,6 +231,8 @@ abstract class GroundRead<W extends Routed> extends Operation {
     }
 
     private void exclude(Peer peer) {
+        // A server that has no leases refuses fast, and so would look the best to the next read.
+        peer.reportLoad(100);
         excluded.add(peer);
         readmitNanos = Math.min(readmitNanos, cluster.loop.nanos() + EXCLUSION_NANOS);
     }

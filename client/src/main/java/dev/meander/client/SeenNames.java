@@ -9,13 +9,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The names that a query has delivered, in 10.6 to 15.9 bytes each. It keeps 77 bits of two unrelated hashes, so the
+ * The names that a query has delivered, in about 13 bytes each. It keeps 77 bits of two unrelated hashes, so the
  * chance that an answer of five million items mistakes any name for another is below one in ten billion.
  */
 final class SeenNames {
     private static final HashFunction FIRST = Hashing.farmHashFingerprint64();
     /** Growing one segment at a time keeps each pause, and the memory held twice, small. */
     private static final int SEGMENTS = 32;
+
+    /** Below this a segment doubles when it grows: its bytes do not matter yet, and its time does. */
+    private static final int SMALL_BUCKETS = 1024;
 
     private static final int GROUP = 64;
     private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -33,7 +36,8 @@ final class SeenNames {
     SeenNames(int seed, int expected) {
         second = Hashing.murmur3_32_fixed(seed);
         for (int i = 0; i < SEGMENTS; i++) {
-            segments[i] = new Segment(1 + expected / (4 * SEGMENTS));
+            segments[i] =
+                    new Segment(1 + expected / (4 * SEGMENTS), SMALL_BUCKETS + i * SMALL_BUCKETS / (2 * SEGMENTS));
         }
     }
 
@@ -107,11 +111,15 @@ final class SeenNames {
         private static final int SLOTS = Long.BYTES;
         private static final double MAX_LOAD = 0.85;
 
+        /** Where doubling ends. It differs between segments, or they would all grow within the same few pages. */
+        final int largeBuckets;
+
         long[] tags;
         long[] prints;
         int room;
 
-        Segment(int buckets) {
+        Segment(int buckets, int largeBuckets) {
+            this.largeBuckets = largeBuckets;
             tags = new long[buckets];
             prints = new long[buckets * SLOTS];
             room = (int) (MAX_LOAD * prints.length);
@@ -163,8 +171,8 @@ final class SeenNames {
 
         /** Buckets follow the order of the fingerprints, so this reads and writes in sequence. */
         private void grow() {
-            // Small tables double: their bytes do not matter, and their time does.
-            Segment grown = new Segment(tags.length + (tags.length < 1024 ? tags.length : tags.length / 2));
+            int buckets = tags.length < largeBuckets ? Math.min(largeBuckets, 2 * tags.length) : tags.length * 3 / 2;
+            Segment grown = new Segment(buckets, largeBuckets);
             for (int bucket = 0; bucket < tags.length; bucket++) {
                 for (int slot = 0; slot < used(tags[bucket]); slot++) {
                     grown.put(prints[bucket * SLOTS + slot], tagAt(tags[bucket], slot));

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Times the client against a running cluster. Arguments: an address, then any of load, cpu, stream, export and tail. */
+/** Times the client against a running cluster. Arguments: an address, then any of load, cpu, stream, export, tail and both. */
 final class ClusterBenchmark {
     private static final int ITEMS = 5_000_000;
     /** The side of the square that they fill, which makes 20,000 items a square kilometre. */
@@ -46,6 +46,12 @@ final class ClusterBenchmark {
                         bench.time(
                                 "nearest 20",
                                 () -> bench.saturate(() -> bench.circle(5000).nearest(20)));
+                    }
+                    case "both" -> {
+                        CompletableFuture<Void> tail = CompletableFuture.runAsync(bench::tail);
+                        while (!tail.isDone()) {
+                            bench.time("stream", bench::stream);
+                        }
                     }
                     default -> bench.tail();
                 }

@@ -9,6 +9,8 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.WriteReply;
+import dev.meander.wire.WriteResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -20,23 +22,23 @@ import java.util.stream.IntStream;
 
 /** Times the client's own work, encoding and parsing included, against replies that were made beforehand. Run its main. */
 final class LogicBenchmark implements Network {
-    private static final int PLACES = 256;
+    private static final int PLACES = 128;
     private static final int RANGES = 64;
 
     private final FakeCluster cluster = new FakeCluster(9, 1);
     private final Map<List<Object>, byte[]> replies = new HashMap<>();
     private final Random random = new Random(1);
-    private final double[] lats = random.doubles(PLACES, 10.01, 10.04).toArray();
-    private final double[] lons = random.doubles(PLACES, 10.01, 10.04).toArray();
+    private final double[] lats = random.doubles(PLACES, 10.005, 10.02).toArray();
+    private final double[] lons = random.doubles(PLACES, 10.005, 10.02).toArray();
     private final AsyncClient client;
     private long checksum;
 
     private LogicBenchmark() {
-        for (int i = 0; i < 60_000; i++) {
+        for (int i = 0; i < 15_000; i++) {
             cluster.store.put(
                     FakeStore.name("bikes", "bike-" + i),
-                    10 + random.nextDouble(0.05),
-                    10 + random.nextDouble(0.05),
+                    10 + random.nextDouble(0.025),
+                    10 + random.nextDouble(0.025),
                     ByteString.copyFrom(new byte[128]));
         }
         List<Key> keys = List.copyOf(cluster.store.ground.keySet());
@@ -63,6 +65,7 @@ final class LogicBenchmark implements Network {
                             .layers("bikes")
                             .nearest(20));
         }
+        bench.timeBatches();
         timeDeduplication();
     }
 
@@ -70,7 +73,7 @@ final class LogicBenchmark implements Network {
         long best = Long.MAX_VALUE;
         for (int round = 0; round < 15; round++) {
             long start = System.nanoTime();
-            for (int i = 0; i < 40 * PLACES; i++) {
+            for (int i = 0; i < 80 * PLACES; i++) {
                 Answer answer = cluster.loop.await(client.search(searches.apply(i % PLACES)));
                 for (Cursor cursor = answer.cursor(); cursor.next(); ) {
                     checksum += cursor.valueLength();
@@ -78,7 +81,32 @@ final class LogicBenchmark implements Network {
             }
             best = Math.min(best, System.nanoTime() - start);
         }
-        System.out.printf("%-12s %5.2f us a query (checksum %d)%n", what, best / (40e3 * PLACES), checksum);
+        System.out.printf("%-12s %5.2f us a query (checksum %d)%n", what, best / (80e3 * PLACES), checksum);
+    }
+
+    private void timeBatches() {
+        byte[] value = new byte[128];
+        List<Write> writes = IntStream.range(0, 8192)
+                .mapToObj(i -> Write.put("a", "item-" + i, 1, 2, value))
+                .toList();
+        for (int round = 0; round < 4; round++) {
+            long start = System.nanoTime();
+            for (int i = 0; i < 200; i++) {
+                checksum += cluster.loop.await(client.batch(writes)).size();
+            }
+            System.out.printf("batch %.2f us a write%n", (System.nanoTime() - start) / (200e3 * writes.size()));
+        }
+    }
+
+    private static Message saved(Message request) {
+        WriteReply.Builder reply = WriteReply.newBuilder();
+        for (int i = 0; i < request.getWrite().getWritesCount(); i++) {
+            reply.addResults(WriteResult.newBuilder().setVersion(1));
+        }
+        return Message.newBuilder()
+                .setCall(request.getCall())
+                .setWriteReply(reply)
+                .build();
     }
 
     private static void timeDeduplication() {
@@ -117,7 +145,9 @@ final class LogicBenchmark implements Network {
             @Override
             public void send(Message request) {
                 checksum += request.toByteArray().length;
-                Message reply = request.hasQuery() ? canned(server, request) : server.handle(request);
+                Message reply = request.hasQuery()
+                        ? canned(server, request)
+                        : request.hasWrite() ? saved(request) : server.handle(request);
                 cluster.loop.schedule(20_000, () -> handler.received(this, reply));
             }
 
