@@ -90,7 +90,11 @@ final class DemoCommand extends Subcommand {
     /** Likewise with the traffic. This waits for the restart, since the load would count as a surge everywhere. */
     private Map<String, String> surgeSettings(Stadium stadium) {
         double stadiumWrites = rate * new Mix().writePercent / 100 * stadium.writePercent / 100;
-        return Map.of(Setting.RANGE_HOT_WRITES.key, Long.toString(Math.max(10, Math.round(stadiumWrites / 3))));
+        return Map.of(
+                Setting.RANGE_HOT_WRITES.key,
+                Long.toString(Math.max(10, Math.round(stadiumWrites / 3))),
+                Setting.MERGE_MS.key,
+                "3000");
     }
 
     private int run(DemoCluster cluster, World world, Generated traffic, Map<String, String> surgeSettings)
@@ -98,6 +102,10 @@ final class DemoCommand extends Subcommand {
         Position centre = Stadium.centre(world);
         String map = cluster.local.http() + "/#" + decimal(centre.lat(), 4) + "," + decimal(centre.lon(), 4) + ",13";
         step(1, "Starting " + SERVERS + " servers in three zones, each a process with its own files");
+        if (CORES < 2 * SERVERS) {
+            // Seven optimizing compilers would take a small machine for longer than the demo lasts.
+            cluster.local.jvmFlags(List.of("-XX:TieredStopAtLevel=1"));
+        }
         cluster.change(LocalCluster::start);
         terminal().say("     The live map is at " + terminal().styled("underline", map));
         if (terminal().interactive() && !exit && !noOpen) {

@@ -51,6 +51,7 @@ final class ClusterFile {
     public List<String> gatewayPrefix = List.of();
     public List<Entry> nodes = new ArrayList<>();
     public Map<String, String> settings = new TreeMap<>();
+    public List<String> jvmFlags = List.of();
     public boolean metrics;
 
     /** 0 when the operating system chooses the ports. */

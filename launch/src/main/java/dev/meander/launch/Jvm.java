@@ -29,9 +29,10 @@ final class Jvm {
      *
      * @param mark what {@link #find} knows it by
      * @param prefix a command that executes the rest of its arguments in its own place, as {@code taskset} does
-     * @param sharers how many such processes share the machine's memory
+     * @param extraFlags override the usual ones, and are overridden by {@code MEANDER_SERVER_OPTS}
      */
-    static Process start(String mark, List<String> prefix, int sharers, Class<?> main, List<String> args, Path log) {
+    static Process start(
+            String mark, List<String> prefix, List<String> extraFlags, Class<?> main, List<String> args, Path log) {
         try {
             List<String> command = new ArrayList<>();
             command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
@@ -41,7 +42,7 @@ final class Jvm {
             command.add(MARK + mark);
             command.addAll(flags("common.flags"));
             command.addAll(flags("server.flags"));
-            command.add("-Xmx" + heapMegabytes(sharers) + "m");
+            command.addAll(extraFlags);
             command.add("-XX:ErrorFile=" + log + ".crash");
             command.addAll(Splitter.on(CharMatcher.whitespace())
                     .omitEmptyStrings()
@@ -67,10 +68,10 @@ final class Jvm {
     }
 
     /** Half the machine goes to heaps; RocksDB, the page cache and clients need the rest. */
-    private static long heapMegabytes(int sharers) {
+    static String heapFlag(int sharers) {
         long machine =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp((machine >> 20) / 2 / sharers, 192, 16 << 10);
+        return "-Xmx" + Math.clamp((machine >> 20) / 2 / sharers, 192, 16 << 10) + "m";
     }
 
     private static List<String> flags(String resource) throws IOException {

@@ -91,6 +91,11 @@ public final class LocalCluster {
         ClusterFile.update(dir, file -> file.settings.putAll(settings));
     }
 
+    /** More JVM flags, for the processes started from now on. */
+    public void jvmFlags(List<String> flags) {
+        ClusterFile.update(dir, file -> file.jvmFlags = flags);
+    }
+
     /** From their next start, servers and clients reach this server here: at a proxy for {@link #listenAddress}. */
     public void advertise(String name, String address) {
         ClusterFile.update(dir, file -> file.node(name).advertise = address);
@@ -300,18 +305,19 @@ public final class LocalCluster {
         Path log = log(name);
         long logStart = log.toFile().length();
         String mark = mark(file, name);
-        int sharers = file.nodes.size() + 1;
+        List<String> flags = new ArrayList<>(List.of(Jvm.heapFlag(file.nodes.size() + 1)));
+        flags.addAll(file.jvmFlags);
         Process process;
         if (name.equals(GATEWAY)) {
             List<String> args = List.of(
                     "--join=" + String.join(",", file.addresses()),
                     "--http=" + ports(file, name).getFirst(),
                     "--resp=" + file.resp);
-            process = Jvm.start(mark, file.gatewayPrefix, sharers, GatewayProcess.class, args, log);
+            process = Jvm.start(mark, file.gatewayPrefix, flags, GatewayProcess.class, args, log);
             file.gatewayPid = process.pid();
         } else {
             Entry node = file.node(name);
-            process = Jvm.start(mark, node.prefix, sharers, ServerProcess.class, serverArguments(file, node), log);
+            process = Jvm.start(mark, node.prefix, flags, ServerProcess.class, serverArguments(file, node), log);
             node.pid = process.pid();
         }
         return new Starting(name, process, log, logStart);
