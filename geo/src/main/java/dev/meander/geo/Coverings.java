@@ -69,7 +69,7 @@ final class Coverings {
         while ((i1 >> shift) - (i0 >> shift) >= GRID_SIDE || (j1 >> shift) - (j0 >> shift) >= GRID_SIDE) {
             shift++;
         }
-        long leaves = 1L << 2 * shift;
+        long leaves = 1L << (2 * shift);
         for (int i = i0 >> shift; i <= i1 >> shift; i++) {
             for (int j = j0 >> shift; j <= j1 >> shift; j++) {
                 add((S2CellId.fromFaceIJ(face, i << shift, j << shift).id() >>> 1) & -leaves, leaves);

@@ -225,7 +225,6 @@ final class Block extends Node {
     /** Moves the rows from {@code from} on so that they begin at {@code to}, and their bytes by {@code bytes}. */
     private void shift(int from, int to, int bytes) {
         int moved = size - from;
-        Prefetch.keep(Prefetch.lines(rows, start(from), start(size)));
         System.arraycopy(rows, start(from), rows, start(from) + bytes, start(size) - start(from));
         System.arraycopy(keys, 2 * from, keys, 2 * to, 2 * moved);
         System.arraycopy(columns, from, columns, to, moved);

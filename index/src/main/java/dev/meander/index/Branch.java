@@ -196,7 +196,7 @@ final class Branch extends Node {
 
     @Override
     int prefetch() {
-        return children.length + boxes.length + Prefetch.lines(keys, 2 * size) + (children[size - 1] == null ? 0 : 1);
+        return children.length + boxes.length + Prefetch.lines(keys, 2 * size);
     }
 
     @Override

@@ -64,10 +64,14 @@ abstract sealed class Node permits Block, Branch {
 
     /** How many entries are before the key. */
     final int rank(Key key) {
-        return rank(key.cell(), key.hash());
+        // The ends of spans and pages fall outside most nodes, and two reads side by side can tell.
+        if (size == 0 || key.cell() > cell(size - 1)) {
+            return size;
+        }
+        return key.cell() < cell(0) ? 0 : rank(key.cell(), key.hash());
     }
 
-    final int rank(long cell, long hash) {
+    private int rank(long cell, long hash) {
         int low = 0;
         int high = size;
         while (low < high) {

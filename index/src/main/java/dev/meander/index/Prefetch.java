@@ -10,14 +10,6 @@ final class Prefetch {
 
     private Prefetch() {}
 
-    static int lines(byte[] array, int from, int to) {
-        int sum = 0;
-        for (int i = from; i < to; i += LINE_BYTES) {
-            sum += array[i];
-        }
-        return sum;
-    }
-
     static int lines(int[] array, int length) {
         int sum = 0;
         for (int i = 0; i < length; i += LINE_BYTES / Integer.BYTES) {

@@ -46,7 +46,7 @@ final class Tournament {
             }
             levels = larger;
         }
-        for (; used > 1 << 3 * height; height++) {
+        for (; used > 1 << (3 * height); height++) {
             levels[height][0] = least;
         }
         return first;
@@ -107,7 +107,7 @@ final class Tournament {
     private static long[][] empty(int count) {
         long[][] levels = new long[count][];
         for (int level = 0; level < count; level++) {
-            levels[level] = new long[1 << 3 * (count - level)];
+            levels[level] = new long[1 << (3 * (count - level))];
             Arrays.fill(levels[level], EMPTY);
         }
         return levels;

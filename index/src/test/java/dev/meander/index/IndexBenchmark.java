@@ -1,9 +1,11 @@
 package dev.meander.index;
 
+import com.sun.management.ThreadMXBean;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.LayerRows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
@@ -26,6 +28,7 @@ final class IndexBenchmark {
     private static final int RANGE_ITEMS = 100_000;
     private static final int PILE = 200_000;
     private static final int CALLS = 40_000;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final SplittableRandom random = new SplittableRandom(42);
     private final Searcher searcher = new Searcher();
@@ -47,24 +50,34 @@ final class IndexBenchmark {
     private void run() {
         load();
         time("covering 1 km", CALLS, at(1000, circle -> circle.covering().size()));
-        List<Key> starts = List.copyOf(ranges.byStart.keySet());
+        time(
+                "covering 1 km on a cube corner",
+                CALLS,
+                i -> new Circle(35.26, 45, 1000).covering().size());
+        time("covering 1,000 km", 2000, at(1e6, circle -> circle.covering().size()));
         time("meets a neighbour range", CALLS, at(1000, circle -> circle.meets(neighbour(circle)) ? 1 : 0));
         time("distance to it", CALLS, at(1000, circle -> circle.minDistanceMeters(neighbour(circle)) < 1000 ? 1 : 0));
         for (double meters : new double[] {51, 171, 543, 1760}) {
-            time("radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search("main", 0)));
+            time("radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search(0, "main")));
         }
-        time("nearest 20 in 1 km", CALLS, at(1000, search("main", 20)));
-        time("nearest 20 in 40 km", CALLS, at(40_000, search("main", 20)));
-        time("nearest 50 in 40 km", CALLS, at(40_000, search("main", 50)));
-        time("nearest 10,000 in 40 km", 100, at(40_000, search("main", 10_000)));
-        time("nearest 20, layer of 1 in 1,000", CALLS, at(40_000, search("rare", 20)));
+        time("nearest 20 in 1 km", CALLS, at(1000, search(20, "main")));
+        time("nearest 20 in 40 km", CALLS, at(40_000, search(20, "main")));
+        time("nearest 50 in 40 km", CALLS, at(40_000, search(50, "main")));
+        time("nearest 10,000 in 40 km", 100, at(40_000, search(10_000, "main")));
+        time("nearest 20, layer of 1 in 1,000", CALLS, at(40_000, search(20, "rare")));
         if ("move".matches(pattern)) {
             moves();
             memory("after moves");
-            time("radius 171 after moves", CALLS, at(171, search("main", 0)));
-            time("nearest 20 after moves", CALLS, at(1000, search("main", 20)));
+            time("radius 171 after moves", CALLS, at(171, search(0, "main")));
+            time("nearest 20 after moves", CALLS, at(1000, search(20, "main")));
         }
-        pile(starts.size());
+        for (int i = 0; i < ITEMS * 3 / 7; i++) {
+            Item near = away(items[i], 50);
+            ranges.put(Item.of("other" + i % 3, "it" + i, near.lat(), near.lon(), 1, valueBytes));
+        }
+        time("radius 1760, all of five layers", 1000, at(1760, search(0)));
+        time("nearest 20, all of five layers", CALLS, at(40_000, search(20)));
+        pile();
     }
 
     private void load() {
@@ -87,11 +100,11 @@ final class IndexBenchmark {
                     .toList();
             List<byte[]> rows = range.stream().map(Item::row).toList();
             GroundIndex index = new GroundIndex();
-            long began = System.nanoTime();
+            long began = THREADS.getCurrentThreadCpuTime();
             for (int i = 0; i < RANGE_ITEMS; i++) {
                 index.put(range.get(i).cell(), range.get(i).name(), rows.get(i));
             }
-            nanos = System.nanoTime() - began;
+            nanos = THREADS.getCurrentThreadCpuTime() - began;
             ranges.byStart.put(from == 0 ? Key.FIRST : range.getFirst().key(), index);
         }
         System.out.printf("load of the last range: %.1f ms%n", nanos / 1e6);
@@ -111,31 +124,30 @@ final class IndexBenchmark {
                 items[which] = after;
                 moves.add(new Move(ranges.at(before.key()), before, ranges.at(after.key()), after, after.row()));
             }
-            long began = System.nanoTime();
+            long began = THREADS.getCurrentThreadCpuTime();
             for (Move move : moves) {
                 move.from.remove(move.before.cell(), move.before.name());
                 move.to.put(move.after.cell(), move.after.name(), (byte[]) move.row);
             }
-            micros[pass] = (System.nanoTime() - began) / 1e3 / moves.size();
+            micros[pass] = (THREADS.getCurrentThreadCpuTime() - began) / 1e3 / moves.size();
         }
         Arrays.sort(micros);
         System.out.printf("%-36s %9.2f us (best %.2f)%n", "move", micros[micros.length / 2], micros[0]);
     }
 
-    private void pile(int rangesBefore) {
+    private void pile() {
         Item spot = items[1];
         for (int i = 0; i < PILE; i++) {
             ranges.put(Item.of("main", "pile" + i, spot.lat(), spot.lon(), 1, valueBytes));
         }
-        Measured nearest = search("main", 20);
+        Measured nearest = search(20, "main");
         IntFunction<Circle> near = i -> new Circle(spot.lat() + i % 3 * 1e-6, spot.lon(), 40_000);
         time("nearest 20 on a pile (warm)", CALLS, i -> nearest.of(near.apply(i)));
         time("nearest 20 off it (warm)", CALLS, i -> nearest.of(new Circle(spot.lat() + 0.01, spot.lon(), 40_000)));
         for (int i = 1; i < 16; i++) {
             ranges.split(new Key(spot.cell(), Long.MAX_VALUE / 16 * i));
         }
-        int pieces = ranges.byStart.size() - rangesBefore + 1;
-        time("nearest 20, pile in " + pieces + " (warm)", CALLS, i -> nearest.of(near.apply(i)));
+        time("nearest 20, pile in 16 (warm)", CALLS, i -> nearest.of(near.apply(i)));
     }
 
     private interface Measured {
@@ -143,9 +155,11 @@ final class IndexBenchmark {
     }
 
     /** Reads every page. */
-    private Measured search(String layer, int limit) {
-        QueryRequest request =
-                QueryRequest.newBuilder().addLayers(layer).setLimit(limit).build();
+    private Measured search(int limit, String... layers) {
+        QueryRequest request = QueryRequest.newBuilder()
+                .addAllLayers(List.of(layers))
+                .setLimit(limit)
+                .build();
         return circle -> {
             long rows = 0;
             for (Ground rest = ground; ; ) {
@@ -157,9 +171,7 @@ final class IndexBenchmark {
                 if (!reply.getPageFull()) {
                     return rows;
                 }
-                Key stop = dev.meander.protocol.Wire.span(
-                                reply.getAnsweredList().getLast())
-                        .end();
+                Key stop = Wire.span(reply.getAnsweredList().getLast()).end();
                 rest = ranges.ground(List.of(new Span(stop, Key.FIRST_HOME)));
             }
         };
@@ -188,29 +200,28 @@ final class IndexBenchmark {
                 from.lon() + degrees * Math.sin(bearing) / Math.cos(Math.toRadians(from.lat())));
     }
 
-    /** The median of seven passes, after three to warm up. */
+    /** Processor time: the median of nine passes, after seven to warm up. */
     private void time(String name, int calls, IntToLongFunction call) {
         if (!name.matches(pattern)) {
             return;
         }
-        com.sun.management.ThreadMXBean threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        double[] micros = new double[10];
+        double[] micros = new double[16];
         long results = 0;
         long allocated = 0;
         for (int pass = 0; pass < micros.length; pass++) {
             results = 0;
-            allocated = threads.getCurrentThreadAllocatedBytes();
-            long began = threads.getCurrentThreadCpuTime();
+            allocated = THREADS.getCurrentThreadAllocatedBytes();
+            long began = THREADS.getCurrentThreadCpuTime();
             for (int i = 0; i < calls; i++) {
                 results += call.applyAsLong(i);
             }
-            micros[pass] = (threads.getCurrentThreadCpuTime() - began) / 1e3 / calls;
-            allocated = threads.getCurrentThreadAllocatedBytes() - allocated;
+            micros[pass] = (THREADS.getCurrentThreadCpuTime() - began) / 1e3 / calls;
+            allocated = THREADS.getCurrentThreadAllocatedBytes() - allocated;
         }
-        Arrays.sort(micros, 3, 10);
+        Arrays.sort(micros, 7, 16);
         System.out.printf(
                 "%-36s %9.2f us (best %.2f) %9.1f results %7d bytes of garbage%n",
-                name, micros[6], micros[3], (double) results / calls, allocated / calls);
+                name, micros[11], micros[7], (double) results / calls, allocated / calls);
     }
 
     private void memory(String when) {
