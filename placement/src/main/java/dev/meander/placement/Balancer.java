@@ -165,11 +165,11 @@ final class Balancer {
             int hottest = 0;
             for (int i = 0; i < mine.size(); i++) {
                 loosest = hold[i] < hold[loosest] ? i : loosest;
-                hottest = mine.get(i).work > mine.get(hottest).work ? i : hottest;
+                hottest = mine.get(i).work() > mine.get(hottest).work() ? i : hottest;
             }
             // A new territory may start anywhere: on the emptiest server, or on the coolest.
             growOnLeast(loosest, territories::excess);
-            if (mine.get(hottest).work > 0) {
+            if (mine.get(hottest).work() > 0) {
                 growOnLeast(hottest, territories::excess);
                 growOnLeast(hottest, site -> site.calmWork + site.surgeWork);
             }
@@ -203,8 +203,8 @@ final class Balancer {
                 patch.add(piece);
                 gain += pull[next] - held[next] - score.price(piece, giver, to);
                 size += piece.size;
-                calm += piece.surging ? 0 : piece.work;
-                surge += piece.surging ? piece.work : 0;
+                calm += piece.calmWork;
+                surge += piece.surgeWork;
                 for (int link = 0; link < inner[next].length; link++) {
                     pull[inner[next][link]] += innerLoss[next][link];
                     held[inner[next][link]] -= innerLoss[next][link];

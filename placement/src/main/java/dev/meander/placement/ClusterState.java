@@ -27,8 +27,10 @@ public record ClusterState(
 
     /**
      * @param leader a node id, or 0 when no leader has reported lately
-     * @param load with the rates of the last few seconds
-     * @param usual the rates of the last minute or so
+     * @param load as last reported
+     * @param lasting the traffic that has kept up for the last few seconds
+     * @param usual the traffic of the last minute or so
+     * @param recentMoves its moves of the last minutes, made while it had traffic
      * @param pending an order that was sent and does not show in the descriptor yet
      * @param ageMillis time since the range was made or split
      * @param coldMillis time since then, or since it was last {@link Policy#WARM}
@@ -37,7 +39,9 @@ public record ClusterState(
             RangeDescriptor range,
             long leader,
             RangeLoad load,
-            RangeLoad usual,
+            Traffic lasting,
+            Traffic usual,
+            double recentMoves,
             @Nullable Order pending,
             long ageMillis,
             long coldMillis) {}

@@ -62,7 +62,7 @@ final class Leaders {
     /** A mean server leads about 1. */
     private double weight(Piece piece) {
         double bySize = Policy.COPIES * piece.size / territories.unit();
-        return piece.kind == RangeKind.HOME ? bySize : bySize / 2 + 4 * Policy.leaderWork(piece.traffic) / workUnit;
+        return piece.kind == RangeKind.HOME ? bySize : bySize / 2 + 4 * piece.traffic.leaderWork() / workUnit;
     }
 
     List<Site> givers() {

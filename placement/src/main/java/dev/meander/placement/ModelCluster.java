@@ -176,7 +176,9 @@ public final class ModelCluster {
                     descriptor(range),
                     majority ? range.leader : 0,
                     load(range),
-                    load(range),
+                    Traffic.of(load(range)),
+                    Traffic.of(load(range)),
+                    0,
                     null,
                     (rounds - range.cutRound) * ROUND_MILLIS,
                     (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS));

@@ -56,7 +56,7 @@ final class Moves {
     }
 
     private static boolean isUrgent(Piece piece) {
-        return piece.surging || needsRepair(piece);
+        return piece.surgeWork > 0 || needsRepair(piece);
     }
 
     private static boolean needsRepair(Piece piece) {

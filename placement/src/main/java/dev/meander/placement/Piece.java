@@ -8,13 +8,15 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Members;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
-import dev.meander.wire.RangeLoad;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A range during one round of planning. */
 final class Piece {
+    /** One more than it takes to move every replica. Traffic that asks for more is not steady enough to follow. */
+    private static final double RESTLESS_MOVES = 3.5;
+
     final RangeState state;
     final Span span;
     final RangeKind kind;
@@ -24,20 +26,18 @@ final class Piece {
     final List<Site> goal = new ArrayList<>(Policy.COPIES + 1);
     /** What a move has to copy, as a share of a full range. */
     final double stored;
-    /** Microseconds a second on each replica lately, with the leader's extra spread over them. */
-    final double recentWork;
+    /** The traffic that it is placed by. */
+    Traffic traffic = Traffic.NONE;
+    /** That traffic in microseconds a second on each replica: what its size explains, and the rest. */
+    double calmWork;
 
-    /** The traffic that it is placed by: recent in a surge, and otherwise what has lasted. */
-    RangeLoad traffic;
-
-    double work;
+    double surgeWork;
 
     /** Its place among the ranges of its kind. */
     int index;
     /** What it counts for when sizes are balanced. */
     double size;
 
-    boolean surging;
     /** Its goal is not to be changed for the sake of balance. */
     boolean pinned;
     /** It takes no order in this round: it has one, is changing, or has no leader. */
@@ -53,9 +53,7 @@ final class Piece {
         kind = RangeKind.of(span.start());
         stored = policy.fullness(
                 kind, (double) state.load().getItems(), (double) state.load().getBytes());
-        recentWork = workOf(state.load());
-        traffic = workOf(state.usual()) < recentWork ? state.usual() : state.load();
-        work = workOf(traffic);
+        pinned = state.recentMoves() > RESTLESS_MOVES;
         Members members = range.getMembers();
         for (int i = 0; i < members.getVotersCount(); i++) {
             now.add(sites.get(Ids.nodeOf(members.getVoters(i))));
@@ -69,14 +67,15 @@ final class Piece {
         busy = pending != null || state.leader() == 0 || isChanging(range);
     }
 
-    private static double workOf(RangeLoad load) {
-        return Policy.replicaWork(load) + Policy.leaderWork(load) / Policy.COPIES;
+    /** Work above {@code calmLimit} is a surge, and counts within seconds. The rest counts as it proves usual. */
+    void weigh(double calmLimit) {
+        calmWork = Math.min(calmLimit, state.usual().work());
+        surgeWork = Math.max(0, state.lasting().work() - calmLimit);
+        traffic = state.usual().worth(calmWork).plus(state.lasting().worth(surgeWork));
     }
 
-    void surge() {
-        surging = true;
-        traffic = state.load();
-        work = recentWork;
+    double work() {
+        return calmWork + surgeWork;
     }
 
     private static boolean isChanging(RangeDescriptor range) {

@@ -23,7 +23,7 @@ public final class Planner {
     private static final double LEAST_GROUND_UNIT = 1.5;
 
     private static final double LEAST_HOME_UNIT = 1e-9;
-    /** A range is in a surge when it makes this much of a mean server's work, and far more than its size explains. */
+    /** A surge is the work of a range beyond both this much of a mean server's and a multiple of what its size explains. */
     private static final double SURGE_WORK = 0.03;
 
     private static final double SURGE_DENSITY = 3;
@@ -57,7 +57,7 @@ public final class Planner {
         steps.each(state::ranges, 1.5, this::take);
         List.of(control, homes, ground).forEach(this::repair);
         if (state.complete()) {
-            findSurges();
+            weighTraffic();
             arrange(homes, RangeKind.HOME);
             arrange(ground, RangeKind.GROUND);
         }
@@ -98,7 +98,8 @@ public final class Planner {
     private void take(RangeState range) {
         Piece piece = new Piece(range, sites, policy);
         pieces.add(piece);
-        sites.recentWork += piece.recentWork * Policy.COPIES;
+        sites.recentWork +=
+                Policy.COPIES * Math.max(range.lasting().work(), range.usual().work());
         changing |= piece.busy || (piece.stored > 1 && range.load().getItems() > 1);
         List<Site> goal = piece.now;
         List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
@@ -121,12 +122,11 @@ public final class Planner {
         steps.eachCosting(() -> territories.pieces, new Repair(sites, policy, territories)::mend);
     }
 
-    private void findSurges() {
-        steps.each(() -> ground.pieces, 0.05, piece -> {
-            if (piece.recentWork / sites.workUnit()
-                    > Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit())) {
-                ground.markSurging(piece);
-            }
+    private void weighTraffic() {
+        steps.each(() -> homes.pieces, 0.3, piece -> homes.weigh(piece, Double.POSITIVE_INFINITY));
+        steps.each(() -> ground.pieces, 0.3, piece -> {
+            double explained = Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit());
+            ground.weigh(piece, explained * sites.workUnit());
         });
     }
 

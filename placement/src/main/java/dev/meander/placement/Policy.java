@@ -27,8 +27,6 @@ public record Policy(
     public static final double WARM = 0.3;
 
     static final int HOME_ITEMS_FACTOR = 4;
-    private static final double WRITE_MICROS_PER_REPLICA = 7;
-    private static final double WRITE_MICROS_TO_LEAD = 9;
 
     /** Size as a share of the size at which the range splits. */
     public double fullness(RangeKind kind, double items, double bytes) {
@@ -42,15 +40,5 @@ public record Policy(
 
     public double heat(double writes, double readMicros) {
         return writes / hotWrites + readMicros / hotReadMicros;
-    }
-
-    /** Microseconds a second that each replica spends, given that clients spread their searches. */
-    public static double replicaWork(RangeLoad load) {
-        return load.getWrites() * WRITE_MICROS_PER_REPLICA + (double) load.getReadMicros() / COPIES;
-    }
-
-    /** What the leader spends on top of that. */
-    public static double leaderWork(RangeLoad load) {
-        return load.getWrites() * WRITE_MICROS_TO_LEAD;
     }
 }

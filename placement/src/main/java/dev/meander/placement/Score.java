@@ -41,13 +41,13 @@ final class Score {
         surgeTotal = sites.all.stream().mapToDouble(site -> site.surgeWork).sum() / Policy.COPIES;
         // Searches are taken to follow the items, and up to half of them to follow the searches seen lately.
         double reads = territories.pieces.stream()
-                .mapToDouble(piece -> piece.traffic.getReadMicros())
+                .mapToDouble(piece -> piece.traffic.readMicros())
                 .sum();
         double seen = 0.5 * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
         double perSize = (1 - seen) / unit;
         double perMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
         searches = territories.pieces.stream()
-                .mapToDouble(piece -> piece.size * perSize + piece.traffic.getReadMicros() * perMicro)
+                .mapToDouble(piece -> piece.size * perSize + piece.traffic.readMicros() * perMicro)
                 .toArray();
         copyPrice = COPY_PRICE / (ground ? unit : Math.max(1, unit * territories.stored()));
     }
@@ -76,6 +76,6 @@ final class Score {
     /** Negative when it calls off a copy that has not been made yet. */
     double price(Piece piece, Site from, Site to) {
         int copies = (piece.now.contains(from) ? 1 : 0) - (piece.now.contains(to) ? 1 : 0);
-        return copies * (copyPrice * (LEAST_COPY + piece.stored) + DISTURBANCE_PRICE * piece.work / workUnit);
+        return copies * (copyPrice * (LEAST_COPY + piece.stored) + DISTURBANCE_PRICE * piece.work() / workUnit);
     }
 }

@@ -63,10 +63,9 @@ final class Territories {
         }
     }
 
-    /** Sets a piece's work apart as part of a surge. */
-    void markSurging(Piece piece) {
+    void weigh(Piece piece, double calmLimit) {
         piece.goal.forEach(site -> account(piece, site, -1));
-        piece.surge();
+        piece.weigh(calmLimit);
         piece.goal.forEach(site -> account(piece, site, 1));
     }
 
@@ -75,11 +74,8 @@ final class Territories {
             holders[piece.index * Policy.COPIES + copy] = copy < piece.goal.size() ? piece.goal.get(copy).index : -1;
         }
         sizes[site.index] += sign * piece.size;
-        if (piece.surging) {
-            site.surgeWork += sign * piece.work;
-        } else {
-            site.calmWork += sign * piece.work;
-        }
+        site.calmWork += sign * piece.calmWork;
+        site.surgeWork += sign * piece.surgeWork;
     }
 
     /** The pieces whose goal includes the server. Those taken from it are weeded out here, where that is cheap. */

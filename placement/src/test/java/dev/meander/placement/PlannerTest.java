@@ -277,7 +277,12 @@ class PlannerTest {
 
         cluster.setTraffic(span -> traffic(span, crowd, 0.3));
         rest(cluster);
-        assertThat(peak(sums(cluster, Span.GROUND, range -> Policy.replicaWork(cluster.load(range))), 24))
+        assertThat(peak(
+                        sums(
+                                cluster,
+                                Span.GROUND,
+                                range -> Traffic.of(cluster.load(range)).replicaWork()),
+                        24))
                 .isLessThan(1.8);
         Span stadium = new Span(new Key(crowd[0], 0), new Key(crowd[crowd.length - 1], 0));
         assertThat(sums(cluster, stadium, range -> 1).size()).isBetween(6, 15);

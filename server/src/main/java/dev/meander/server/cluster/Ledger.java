@@ -4,6 +4,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.Policy;
+import dev.meander.placement.Traffic;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Order;
@@ -22,8 +23,7 @@ final class Ledger {
     /** An order that has not shown by then was ignored or lost. */
     private static final long ORDER_NANOS = 2 * Timing.SECOND;
 
-    private static final double RECENT_NANOS = 1.5 * Timing.SECOND;
-    private static final double USUAL_NANOS = 60.0 * Timing.SECOND;
+    private static final double MOVE_MEMORY_NANOS = 120.0 * Timing.SECOND;
     private static final long FIRST_REPORT_NANOS = 2 * Timing.SECOND;
     /** Balancing waits while more than one range in this many is too new to have reported its size. */
     private static final int RANGES_PER_UNKNOWN = 200;
@@ -36,7 +36,9 @@ final class Ledger {
 
     private static final class Entry {
         RangeLoad load = RangeLoad.getDefaultInstance();
-        RangeLoad usual = RangeLoad.getDefaultInstance();
+        TrafficHistory traffic;
+        double recentMoves;
+        long moves = -1;
         long leader;
         long reportedNanos;
         Key end = Key.FIRST;
@@ -50,20 +52,25 @@ final class Ledger {
         long orderedNanos;
 
         Entry(long nanos) {
+            traffic = new TrafficHistory(nanos);
             bornNanos = nanos;
             warmNanos = nanos;
             seenNanos = nanos;
         }
 
-        /** A range that has split starts afresh, since its old rates were mostly other ranges'. */
-        void endsAt(Key newEnd, long nanos) {
+        void describe(RangeDescriptor range, long nanos) {
+            Key newEnd = Wire.span(range).end();
             if (newEnd.isBefore(end)) {
+                // Its old rates were mostly those of what are now other ranges.
                 bornNanos = nanos;
                 warmNanos = nanos;
-                leader = 0;
-                usual = RangeLoad.getDefaultInstance();
+                traffic = new TrafficHistory(nanos);
+            }
+            if (moves >= 0 && range.getMoves() == moves + 1 && traffic.usual().replicaWork() > 1) {
+                recentMoves++;
             }
             end = newEnd;
+            moves = range.getMoves();
         }
     }
 
@@ -76,37 +83,24 @@ final class Ledger {
         this.policy = policy;
     }
 
-    /** An import's writes say nothing of the traffic to come, so they are left out of the usual rates. */
+    /** An import's writes say nothing of the traffic to come, so placement does not follow them. */
     void record(Report report, boolean importing) {
         long now = host.loop().nanos();
         for (RangeHint hint : report.getRangesList()) {
             host.map().learn(hint);
-            entry(hint.getRange().getId(), now)
-                    .endsAt(Wire.span(hint.getRange()).end(), now);
+            entry(hint.getRange().getId(), now).describe(hint.getRange(), now);
         }
         for (RangeLoad load : report.getLoadsList()) {
             Entry entry = entry(load.getRange(), now);
-            double elapsed = entry.leader == 0 ? 0 : (double) (now - entry.reportedNanos);
-            entry.load = entry.leader == 0 ? load : blend(entry.load, load, elapsed / (elapsed + RECENT_NANOS));
-            entry.usual = importing ? entry.usual : blend(entry.usual, load, elapsed / (elapsed + USUAL_NANOS));
+            entry.load = load;
+            entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), load.getReadMicros()), now);
+            entry.recentMoves *= MOVE_MEMORY_NANOS / (MOVE_MEMORY_NANOS + (double) (now - entry.reportedNanos));
             entry.leader = report.getServer().getId();
             entry.reportedNanos = now;
             if (policy.heat(load) > Policy.WARM) {
                 entry.warmNanos = now;
             }
         }
-    }
-
-    private static RangeLoad blend(RangeLoad old, RangeLoad fresh, double weight) {
-        return fresh.toBuilder()
-                .setWrites(blend(old.getWrites(), fresh.getWrites(), weight))
-                .setReadMicros(blend(old.getReadMicros(), fresh.getReadMicros(), weight))
-                .build();
-    }
-
-    private static float blend(float old, float fresh, double weight) {
-        double blended = old + (fresh - old) * weight;
-        return fresh == 0 && blended < 0.01 ? 0 : (float) blended;
     }
 
     void ordered(Order order) {
@@ -155,7 +149,9 @@ final class Ledger {
                 range,
                 now - entry.reportedNanos < Timing.SILENCE ? entry.leader : 0,
                 entry.load,
-                entry.usual,
+                entry.traffic.lasting(),
+                entry.traffic.usual(),
+                entry.recentMoves,
                 entry.pending,
                 (now - entry.bornNanos) / Timing.MILLI,
                 (now - entry.warmNanos) / Timing.MILLI);

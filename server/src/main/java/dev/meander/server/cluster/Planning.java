@@ -1,8 +1,6 @@
 package dev.meander.server.cluster;
 
-import com.google.common.collect.Lists;
 import dev.meander.placement.ClusterState;
-import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.Memory;
 import dev.meander.placement.Plan;
@@ -82,23 +80,11 @@ final class Planning {
         }
         ClusterState state = new ClusterState(
                 roster.states(),
-                importing() ? Lists.transform(view.ranges(), Planning::withoutWrites) : view.ranges(),
+                view.ranges(),
                 view.sized() && (view.tiled() || now - startNanos > Timing.SILENCE),
                 now - roster.changedNanos() > STEADY_NANOS,
                 bulkImport == null ? null : bulkImport.forecast);
         advance(new Planner(state, policy, memory));
-    }
-
-    /** An import's writes are no surge: its ranges are already where they should be. */
-    private static RangeState withoutWrites(RangeState state) {
-        return new RangeState(
-                state.range(),
-                state.leader(),
-                state.load().toBuilder().clearWrites().build(),
-                state.usual(),
-                state.pending(),
-                state.ageMillis(),
-                state.coldMillis());
     }
 
     private void advance(Planner planner) {

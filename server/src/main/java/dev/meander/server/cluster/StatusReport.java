@@ -4,6 +4,7 @@ import dev.meander.geo.Span;
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
+import dev.meander.placement.Traffic;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -69,7 +70,8 @@ final class StatusReport {
         Set<Long> seen = new HashSet<>();
         List<RangeState> ranges = host.map().routes(Span.ALL).stream()
                 .filter(route -> seen.add(route.range().getId()))
-                .map(route -> new RangeState(route.range(), route.hint().getLeader(), idle, idle, null, 0, 0))
+                .map(route -> new RangeState(
+                        route.range(), route.hint().getLeader(), idle, Traffic.NONE, Traffic.NONE, 0, null, 0, 0))
                 .toList();
         List<ServerState> servers = host.map().servers().stream()
                 .map(server -> new ServerState(server, false, true, 0))
@@ -143,11 +145,12 @@ final class StatusReport {
 
     private static void count(ClusterStatus.Node.Builder node, RangeState state, RangeKind kind) {
         RangeLoad load = state.load();
+        Traffic traffic = Traffic.of(load);
         boolean leads = node.getId() == state.leader();
         node.setItems(node.getItems() + (kind == RangeKind.GROUND ? load.getItems() : 0))
                 .setBytes(node.getBytes() + load.getBytes())
                 .setLeaders(node.getLeaders() + (leads ? 1 : 0))
-                .setWork((float) (node.getWork() + Policy.replicaWork(load) + (leads ? Policy.leaderWork(load) : 0)));
+                .setWork((float) (node.getWork() + traffic.replicaWork() + (leads ? traffic.leaderWork() : 0)));
     }
 
     private String name(long node) {
