@@ -3,11 +3,6 @@ package dev.meander.index;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Two ellipses in latitude and longitude, one wholly inside the circle and one around it. For a circle of 1 km they
@@ -24,8 +19,6 @@ final class CircleSieve extends Sieve {
     private static final double RELATIVE_SLACK = 1e-6;
 
     private static final double SQUARE_UNITS = Block.UNITS_PER_DEGREE * Block.UNITS_PER_DEGREE;
-
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
     private final double lat;
     private final double lon;
@@ -81,29 +74,16 @@ final class CircleSieve extends Sieve {
         int stride = block.stride;
         long pastInner = 0;
         long pastOuter = 0;
-        for (int row = 0; row < block.size; row += INTS.length()) {
-            VectorMask<Integer> present = INTS.indexInRange(row, block.size);
-            FloatVector y =
-                    squares(IntVector.fromArray(INTS, columns, row, present).sub(latUnits));
-            FloatVector x = squares(
-                    IntVector.fromArray(INTS, columns, stride + row, present).sub(lonUnits));
-            pastInner |= x.mul(innerWeight)
-                            .add(y)
-                            .compare(VectorOperators.GT, innerLimit)
-                            .toLong()
-                    << row;
-            pastOuter |= x.mul(outerWeight)
-                            .add(y)
-                            .compare(VectorOperators.GT, outerLimit)
-                            .toLong()
-                    << row;
+        for (int row = block.size - 1; row >= 0; row--) {
+            float y = (float) (columns[row] - latUnits);
+            float x = (float) (columns[stride + row] - lonUnits);
+            y *= y;
+            x *= x;
+            // Sign bits in place of branches, which the rim would make unpredictable.
+            pastInner = pastInner << 1 | Float.floatToRawIntBits(innerLimit - y - innerWeight * x) >>> 31;
+            pastOuter = pastOuter << 1 | Float.floatToRawIntBits(outerLimit - y - outerWeight * x) >>> 31;
         }
         return (candidates & ~pastInner) | settle(block, candidates & pastInner & ~pastOuter);
-    }
-
-    private static FloatVector squares(IntVector differences) {
-        FloatVector floats = (FloatVector) differences.convert(VectorOperators.I2F, 0);
-        return floats.mul(floats);
     }
 
     private double latToMiddle(double[] boxes, int slot) {
