@@ -30,6 +30,11 @@ final class Sockets {
     private static final WriteBufferWaterMark ACCEPTED = new WriteBufferWaterMark(512 << 10, 1 << 20);
     private static final WriteBufferWaterMark DIALLED = new WriteBufferWaterMark(6 << 20, 8 << 20);
 
+    // Requests make work, so one busy link must not keep the others waiting. Replies end work, so a caller that has
+    // fallen behind reads them faster than it sends.
+    private static final int REQUEST_READS_PER_PASS = 2;
+    private static final int REPLY_READS_PER_PASS = 16;
+
     private Sockets() {}
 
     /** Looks nothing up. */
@@ -51,7 +56,7 @@ final class Sockets {
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, ACCEPTED);
-        setOptions(bootstrap::childOption);
+        setOptions(bootstrap::childOption, REQUEST_READS_PER_PASS);
         return bootstrap;
     }
 
@@ -61,7 +66,7 @@ final class Sockets {
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, DIALLED);
-        setOptions(bootstrap::option);
+        setOptions(bootstrap::option, REPLY_READS_PER_PASS);
         return bootstrap;
     }
 
@@ -74,13 +79,12 @@ final class Sockets {
         <T> void set(ChannelOption<T> option, T value);
     }
 
-    private static void setOptions(Options options) {
+    private static void setOptions(Options options, int readsPerPass) {
         options.set(ChannelOption.TCP_NODELAY, true);
         options.set(ChannelOption.SO_KEEPALIVE, true);
-        // Two reads a pass at most, so that one busy link cannot keep the others waiting.
         options.set(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(2048, 2048, 256 << 10).maxMessagesPerRead(2));
+                new AdaptiveRecvByteBufAllocator(2048, 2048, 256 << 10).maxMessagesPerRead(readsPerPass));
         if (EPOLL) {
             options.set(EpollChannelOption.TCP_KEEPIDLE, VANISHED_SECONDS / 2);
             options.set(EpollChannelOption.TCP_KEEPINTVL, VANISHED_SECONDS / 6);

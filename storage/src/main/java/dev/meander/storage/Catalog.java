@@ -19,6 +19,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -188,6 +189,9 @@ final class Catalog implements AutoCloseable {
     /** Returns the exception for a failure that is not damage, and throws the one for damage. */
     private static IOException failure(RocksDBException e) {
         String message = "RocksDB: " + e.getMessage();
+        if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
+            return new IOException(Space.FULL, e);
+        }
         if (Space.meansFull(message) || ENVIRONMENT.stream().anyMatch(message::contains)) {
             return new IOException(message, e);
         }

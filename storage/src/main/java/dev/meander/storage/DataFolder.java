@@ -79,9 +79,14 @@ final class DataFolder implements AutoCloseable {
     }
 
     void createIfAbsent(Initializer initializer) throws IOException {
-        if (Files.exists(data())) {
-            return;
+        if (Files.notExists(data())) {
+            create(initializer);
         }
+        // Also for old data, whose maker may have been killed just before this.
+        Sync.directory(dir);
+    }
+
+    private void create(Initializer initializer) throws IOException {
         Path unfinished = dir.resolve("data.tmp");
         if (Files.exists(unfinished)) {
             MoreFiles.deleteRecursively(unfinished, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -91,9 +96,8 @@ final class DataFolder implements AutoCloseable {
         initializer.fill(unfinished);
         Files.writeString(unfinished.resolve(FORMAT), formatLine(VERSION), CREATE, WRITE, SYNC);
         Sync.directory(unfinished);
-        Files.move(unfinished, data(), ATOMIC_MOVE);
-        Sync.directory(dir);
         Sync.directory(dir.resolve(".."));
+        Files.move(unfinished, data(), ATOMIC_MOVE);
     }
 
     /** Throws unless the data is of this version and has never been found damaged. */

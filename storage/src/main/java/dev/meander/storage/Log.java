@@ -6,10 +6,19 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /** Group commit: one thread writes all that has queued up since its last sync, and syncs once. */
 final class Log {
     private static final int MAX_GROUP_BYTES = 16 << 20;
+
+    /**
+     * A sync costs about 100 µs of CPU, so syncing back to back takes a fifth of a core at any steady load. While
+     * groups are crowded, they start this far apart. A lone writer never fills one, and so never waits.
+     */
+    private static final long CROWDED_INTERVAL_NANOS = 2_000_000;
+
+    private static final int CROWDED_ENTRIES = 3;
 
     private sealed interface Entry {}
 
@@ -79,11 +88,14 @@ final class Log {
                 bytes = Math.addExact(bytes, size);
                 entry = bytes < MAX_GROUP_BYTES ? queue.poll() : null;
             }
+            long start = System.nanoTime();
             if (!group.isEmpty()) {
                 commit(group, bytes);
             }
             if (entry instanceof Barrier barrier) {
                 barrier.position.complete(end);
+            } else if (group.size() >= CROWDED_ENTRIES) {
+                LockSupport.parkNanos(start + CROWDED_INTERVAL_NANOS - System.nanoTime());
             }
         }
     }

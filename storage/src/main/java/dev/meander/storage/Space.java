@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * itself. If something else does, the ballast is deleted, which leaves room for elections, leases and a restart.
  */
 final class Space {
+    static final String FULL = "No space left on device";
+
     private static final Logger LOG = LoggerFactory.getLogger(Space.class);
     private static final long MAX_RESERVE_BYTES = 512 << 20;
     private static final long MAX_BALLAST_BYTES = 64 << 20;
@@ -105,6 +107,6 @@ final class Space {
 
     /** Java gives the cause of an I/O error only as text. */
     static boolean meansFull(@Nullable String message) {
-        return message != null && (message.contains("No space left") || message.contains("quota exceeded"));
+        return message != null && (message.contains(FULL) || message.contains("quota exceeded"));
     }
 }

@@ -2,38 +2,57 @@ package dev.meander.storage;
 
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 
-/** The wait for one synced batch, and the log thread's CPU for it. The argument is an empty folder. */
+/** The wait for a sync, and the log thread's CPU, at steady rates of small batches. Takes an empty folder. */
 final class LogBench {
+    private static final int SECONDS = 3;
+
     private LogBench() {}
 
     public static void main(String[] args) throws Exception {
-        long start = System.nanoTime();
-        try (Driver driver = new Driver(Path.of(args[0]), Segments.Medium.STANDARD)) {
-            System.out.printf("first open: %.0f ms%n", (System.nanoTime() - start) / 1e6);
-            long thread = Thread.getAllStackTraces().keySet().stream()
-                    .filter(candidate -> candidate.getName().equals("disk-log"))
-                    .findAny()
-                    .orElseThrow()
-                    .threadId();
-            for (int bytes : new int[] {300, 300, 4000, 64_000, 300, 4000, 64_000}) {
-                long[] micros = new long[4000];
-                long cpu = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
-                for (int i = 0; i < micros.length; i++) {
-                    start = System.nanoTime();
-                    driver.append(new byte[bytes]);
-                    micros[i] = (System.nanoTime() - start) / 1000;
-                    if (i % 400 == 0) {
-                        driver.checkpoint(new Changes());
-                    }
-                }
-                cpu = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread) - cpu;
-                Arrays.sort(micros);
-                System.out.printf(
-                        "%6d B: p50 %d us, p99 %d us, CPU %d us%n",
-                        bytes, micros[2000], micros[3960], cpu / 1000 / micros.length);
+        long opening = System.nanoTime();
+        try (FileDisk disk = FileDisk.open(Path.of(args[0]), Runnable::run, failure -> System.exit(1))) {
+            System.out.printf("first open: %.0f ms%n", (System.nanoTime() - opening) / 1e6);
+            for (int perSecond : new int[] {10_000, 300, 3000, 10_000}) {
+                run(disk, perSecond);
             }
         }
+    }
+
+    private static void run(FileDisk disk, int perSecond) throws InterruptedException {
+        long[] waits = new long[SECONDS * perSecond];
+        CountDownLatch synced = new CountDownLatch(waits.length);
+        long cpu = logCpuNanos();
+        long start = System.nanoTime();
+        for (int i = 0; i < waits.length; i++) {
+            LockSupport.parkNanos(start + i * 1_000_000_000L / perSecond - System.nanoTime());
+            int number = i;
+            long asked = System.nanoTime();
+            disk.append(new byte[400], () -> {
+                waits[number] = (System.nanoTime() - asked) / 1000;
+                synced.countDown();
+            });
+            if (i % (perSecond / 2) == 0) {
+                disk.checkpoint(new Changes(), () -> {});
+            }
+        }
+        synced.await();
+        long[] sorted = LongStream.of(waits).sorted().toArray();
+        System.out.printf(
+                "%6d batches/s: p50 %d us, p99 %d us, %.1f%% of a core%n",
+                perSecond,
+                sorted[waits.length / 2],
+                sorted[waits.length * 99 / 100],
+                (logCpuNanos() - cpu) / 1e7 / SECONDS);
+    }
+
+    private static long logCpuNanos() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals("disk-log"))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 }
