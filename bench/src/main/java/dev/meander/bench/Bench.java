@@ -13,6 +13,7 @@ import dev.meander.bench.report.Tally.Count;
 import dev.meander.bench.traffic.Operation;
 import dev.meander.bench.traffic.Workload;
 import dev.meander.bench.world.Stock;
+import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.Row;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public record Bench(
         Supplier<List<ProcessHandle>> servers,
         ObjIntConsumer<Tally> onSecond) {
     private static final long SECOND = 1_000_000_000;
+    private static final int PROBES = 500;
     private static final long STRAGGLER_MILLIS = 300;
 
     /** A finished run. */
@@ -97,7 +99,13 @@ public record Bench(
         for (int second = 0; second < seconds; second++) {
             timeline.get(second).add(sum(lanes, second));
         }
-        return judge(workload, lanes, sampler.finish(), timeline);
+        History history =
+                new History(workload, lanes.stream().map(lane -> lane.writes).toList());
+        List<Sighting> sightings = sampler.finish();
+        if (timeline.stream().allMatch(tally -> tally.count(Count.QUERIES) == 0)) {
+            sightings = probe(workload, history, origin);
+        }
+        return judge(workload, lanes, history, sightings, timeline);
     }
 
     /** Returns each second's CPU time and gauges. */
@@ -128,9 +136,19 @@ public record Bench(
         return sum;
     }
 
-    private static Run judge(Workload workload, List<Lane> lanes, List<Sighting> sightings, List<Tally> timeline) {
-        History history =
-                new History(workload, lanes.stream().map(lane -> lane.writes).toList());
+    /** A run of writes alone has no answers to check, so it asks for some once the timing is over. */
+    private List<Sighting> probe(Workload workload, History history, long origin) {
+        List<Sighting> sightings = new ArrayList<>();
+        for (Operation.Query query : history.probes(PROBES)) {
+            long began = System.nanoTime() - origin;
+            List<Item> answer = clients.getFirst().search(query.search()).items();
+            sightings.add(new Sighting(workload, query, began, System.nanoTime() - origin, answer));
+        }
+        return sightings;
+    }
+
+    private static Run judge(
+            Workload workload, List<Lane> lanes, History history, List<Sighting> sightings, List<Tally> timeline) {
         List<String> wrong = sightings.parallelStream()
                 .flatMap(sighting -> sighting.judge(workload, history).stream())
                 .toList();

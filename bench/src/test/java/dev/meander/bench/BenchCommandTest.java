@@ -60,6 +60,9 @@ class BenchCommandTest {
         assertThat(merged.get("checked").asLong()).isGreaterThan(100);
         assertThat(merged.get("errors").asLong()).isZero();
         assertThat(merged.has("stadium_p99_ms")).isTrue();
+        JsonNode writes = bench(0, "--items 4000 --no-load --writes-only --rate 100 --warmup 0 --duration 1");
+        assertThat(writes.get("queries").asLong()).isZero();
+        assertThat(writes.get("checked").asLong()).isGreaterThan(50);
         assertThat(bench(0, "verify --items 4000 --circles 20").get("checked").asLong())
                 .isEqualTo(40);
 

@@ -1,5 +1,6 @@
 package dev.meander.bench.check;
 
+import dev.meander.bench.traffic.Operation.Query;
 import dev.meander.bench.traffic.State;
 import dev.meander.bench.traffic.Workload;
 import dev.meander.bench.world.World;
@@ -41,6 +42,15 @@ public final class History {
         lats = places.stream().mapToDouble(Place::lat).toArray();
         lons = places.stream().mapToDouble(Place::lon).toArray();
         items = places.stream().mapToLong(Place::item).toArray();
+    }
+
+    /** Searches around up to {@code count} of the written places, evenly spread over them. */
+    public List<Query> probes(int count) {
+        List<Query> probes = new ArrayList<>();
+        for (int i = 0; i < items.length; i += Math.ceilDiv(items.length, count)) {
+            probes.add(new Query(0, new Position(lats[i], lons[i]), 200, workload.layer(items[i]), 200, false));
+        }
+        return probes;
     }
 
     public LongStream changedItems() {
