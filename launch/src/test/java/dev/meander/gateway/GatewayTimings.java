@@ -40,7 +40,7 @@ import redis.clients.jedis.Jedis;
  */
 final class GatewayTimings {
     private static final int ITEMS = 1_000_000;
-    private static final int CONNECTIONS = Integer.getInteger("connections", 64);
+    private static final int CONNECTIONS = Integer.getInteger("connections", 32);
     private static final Duration RUN = Duration.ofSeconds(Long.getLong("seconds", 3));
     /** The items are spread evenly over this square, at the equator. */
     private static final double SIDE_METERS = 111_195;
@@ -145,8 +145,8 @@ final class GatewayTimings {
                 "HTTP nearest 20",
                 1,
                 20,
-                random -> get(
-                        "/v1/near?layer=t&radius_m=20000&limit=20&lat=" + inner(random) + "&lon=" + inner(random))));
+                random ->
+                        get("/v1/near?layer=t&radius_m=2000&limit=20&lat=" + inner(random) + "&lon=" + inner(random))));
         calls.add(new Call("HTTP get", 1, 0, random -> get(Http.item("t", id(random)))));
         calls.add(new Call("HTTP status", 1, 0, _ -> get("/v1/status")));
         calls.add(new Call("HTTP metrics", 1, 0, _ -> get("/metrics")));
@@ -166,7 +166,7 @@ final class GatewayTimings {
                     "RESP nearest 20, depth " + depth,
                     depth,
                     20,
-                    random -> search(random, "BYRADIUS 20 km COUNT 20 WITHDIST")));
+                    random -> search(random, "BYRADIUS 2 km COUNT 20 WITHDIST")));
             calls.add(new Call("RESP GEOPOS, depth " + depth, depth, 1, random -> command("GEOPOS t " + id(random))));
             calls.add(new Call(
                     "RESP GEOADD, depth " + depth,

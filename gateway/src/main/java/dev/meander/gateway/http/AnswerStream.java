@@ -77,7 +77,9 @@ final class AnswerStream {
             }
             if (!next.isDone()) {
                 unsent = scratch.take();
-                var _ = next.whenComplete((_, _) -> run());
+                // Going on later lets the end, which usually comes with the page, be seen in the same step.
+                var _ = next.whenCompleteAsync(
+                        (_, _) -> run(), exchange.worker().loop());
                 return;
             }
             Optional<Answer> arrived = next.join();
