@@ -124,7 +124,7 @@ class RoutingTest {
         load(client, 3000);
         int before = cluster.received(QUERY).size();
         for (int step = 1; step <= 40; step++) {
-            long delay = step * 100 * MS;
+            long delay = 100 * MS * step;
             cluster.loop.schedule(delay, () -> List.of(1, 2, 3).forEach(id -> cluster.server(id).delayNanos = delay));
         }
 

@@ -1,0 +1,59 @@
+# Merging replies, and streaming large answers
+
+## The problem
+
+A large answer is many replies, read at different times while items move. The client must drop repeats and chase what slipped
+through, at 3 million items a second and in 256 MB for 5 million, without making the usual one-reply query pay for it.
+
+## The first reply needs almost no notes
+
+The client cannot know beforehand that a query will need a second reply. The options were to ask every query for a window of notes,
+or to ask for none and throw the first page away when it is not the last. The first taxes every query near a stadium; the second
+costs a round trip and 256 KB.
+
+We argued for a third: if all other requests are sent after the first reply has come, whatever had left its ground has already
+arrived somewhere yet to be read, so it needs no notes at all. **That was wrong**, and the protocol's model said so:
+
+| Rule | Model |
+|---|---|
+| The first read gives no notes | An item is missing, after 163,624 states |
+| The first read gives only the notes that are not yet complete | No wrong answer in 7,183,209 states |
+| The same for later reads too, as a control | An item is missing, after 55,367 states |
+
+A move inside one range is one log entry, so its departure can be seen on one replica while another still lacks its arrival. Such a
+note is not yet complete. So the usual request asks for a window of 1 µs, and `NoteWindow` holds the rule.
+
+## Dropping repeats
+
+Five million items with values of 128 bytes, three server processes, a client heap of 256 MB (`ClusterBenchmark stream` and
+`LogicBenchmark` in the client's tests). The machine had a load of 35 to 50 on 32 cores, so compare within a column only.
+
+| Table | Commit | Table alone, ns a name | Client CPU, µs an item | Bytes a name |
+|---|---|---|---|---|
+| Linear probing, 64 + 16 bits, growing by a quarter | 7cde78d | 450 to 590 | | 14.5 |
+| The same, touching 64 slots before using them | faeea4d | 260 to 380 | 0.34 to 0.40 | 14.5 |
+| Buckets of eight with a word of tags, growing by half | 1200711 | | 0.25 to 0.30 | |
+| The same, with segments that grow at different sizes | 8c659a2 | 160 to 310 | 0.19 to 0.31 | 12.9 |
+
+The second and third rows were run alternately. We had guessed that hashing would be the cost; it was under a tenth, and the rest was
+cache misses and long probes. With the last row, warm streams ran at 3.5 to 5.2 million items a second in one series and at 1.9 to
+2.1 million in a later one, with the client's thread half idle. A JVM's first stream ran at 1.1 million.
+
+The table keeps 77 bits of two hashes, not names. A 64-bit fingerprint would drop an item from one in 1.5 million such answers;
+with 77 bits it is under one in ten billion. Whole names would not fit in 16 bytes.
+
+## Pages
+
+Four pages of 256 KiB are in flight, each for its own span, since a span's next page starts where its last one ended. In one series,
+pages of 128 KiB gave 1.7 to 1.8 million items a second, 256 KiB 2.3 to 2.7 and 1 MiB 2.3 to 2.4.
+
+Small queries on the *same* client as a stream at full speed went from a p99 of 2.5 and 4.5 ms to 5.6 and 6.2, and their median
+tripled, because the thread is saturated. From another process they went from 10.0 and 10.9 ms to 13.6 and 10.5.
+
+## Other choices
+
+- A nearest N that does not fit one reply first asks for up to 10,000 without values, to learn a radius, and then pages through that
+  circle, doubling it if short. Fetching the winners' values would read less, but a winner deleted meanwhile would leave N - 1.
+- Sorting and decoding run on the reader's thread, so that a sorted answer of millions does not stop the loop.
+- Export walks the homes, so it needs no table and no notes, and has no time limit. It ran at 487,000 items a second.
+- A batch costs the loop 0.32 to 0.40 µs a write without a socket, and 2.0 µs in a live load that the servers held to 43,000 a second.
