@@ -125,11 +125,7 @@ class FaultScenarioTest {
         Stage stage = new Stage(seed, 3, Map.of());
         stage.put(bike(0), PLACE);
         stage.world.runFor(60 * SECONDS);
-        Machine leader = stage.cluster.running().stream()
-                .filter(machine -> machine.host().self().getId()
-                        == stage.cluster.map().route(key(bike(0), PLACE)).hint().getLeader())
-                .findAny()
-                .orElseThrow();
+        Machine leader = stage.leader(key(bike(0), PLACE));
         leader.stop(true);
         for (int i = 0; i < 30; i++) {
             assertThat(stage.client.readNow(AT_PLACE).hits()).hasSize(1);

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
@@ -19,7 +21,10 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
+import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimNetwork.Weather;
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -146,6 +151,53 @@ class RebalancingScenarioTest {
         bounce(stage, bike(0), EAST, () -> true);
         stage.place(key, targets);
         assertThat(transfers).hasSize(1);
+    }
+
+    /** With leaders alone reading, the merged range's writes wait for nobody who could still answer for the old one. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aFrozenRangeThatMissesItsMergeDoesNotAnswer(long seed) {
+        Stage stage =
+                new Stage(seed, 3, Map.of("reads.followers", "0", "lease.ms", "8000", "merge.after-ms", "600000"));
+        Point place = WEST.cell() < EAST.cell() ? EAST : WEST;
+        Key border = new Key((WEST.cell() + EAST.cell()) / 2, 0);
+        stage.split(border);
+        Machine absorbing = stage.leader(Key.FIRST);
+        Machine frozen = stage.cluster.running().stream()
+                .filter(machine -> machine != absorbing)
+                .findAny()
+                .orElseThrow();
+        stage.cluster.await("the right range's own leader and reader", 60, () -> {
+            RangeDescriptor right = stage.cluster.rangeOf(border);
+            stage.cluster.order(Order.newBuilder()
+                    .setRange(right.getId())
+                    .setLead(frozen.host().self().getId()));
+            return right.getReadersList()
+                    .equals(List.of(Wire.replicaOn(right, frozen.host().self().getId())));
+        });
+        stage.world.runFor(5 * SECONDS);
+        SimClient stale = stage.cluster.addClient(options -> options);
+        stale.readNow(Question.search(stage.town.whole()));
+        List<Computer> others = stage.cluster.machines.stream()
+                .filter(machine -> machine != frozen)
+                .map(machine -> machine.computer)
+                .toList();
+        List<Runnable> heals = new ArrayList<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (heals.isEmpty() && from == frozen.computer && message.getPeer().getMergesCount() > 0) {
+                heals.add(stage.cluster.network.cut(others, List.of(frozen.computer, stale.computer)));
+            }
+        });
+        stage.cluster.order(Order.newBuilder()
+                .setRange(stage.cluster.rangeOf(Key.FIRST).getId())
+                .setMerge(stage.cluster.rangeOf(border).getId()));
+        stage.cluster.await(
+                "the merge", 5, () -> stage.cluster.ranges(Span.GROUND).size() == 1);
+        stage.put(bike(0), place);
+        assertThat(stale.readNow(Question.search(new Area.Circle(place, 0))).error())
+                .isNotNull();
+        heals.forEach(Runnable::run);
+        stage.finish();
     }
 
     private static Set<Long> watchSnapshots(Stage stage) {

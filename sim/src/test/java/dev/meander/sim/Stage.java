@@ -60,6 +60,15 @@ final class Stage {
         IntStream.range(0, bikes).forEach(number -> put(bike(number), town.place()));
     }
 
+    Machine leader(Key key) {
+        return cluster.running().stream()
+                .filter(machine -> machine.ranges().stream()
+                        .anyMatch(local -> local.leading()
+                                && Wire.span(local.hint().getRange()).contains(key)))
+                .findAny()
+                .orElseThrow();
+    }
+
     void split(Key key) {
         cluster.await("a split", 30, () -> {
             RangeDescriptor range = cluster.rangeOf(key);

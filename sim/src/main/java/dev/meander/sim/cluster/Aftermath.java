@@ -56,7 +56,8 @@ public final class Aftermath {
             Town town = world.pick(towns);
             Edit edit = Edit.put(new Name("probes", client.computer.name()), town.place());
             served(client, client.writeNow(edit).error());
-            served(client, client.readNow(Question.search(town.circle())).error());
+            SimClient.Result result = client.readNow(Question.search(town.circle()));
+            served(client, result.excused() ? null : result.error());
         }
         DiskCheck disks = new DiskCheck(cluster);
         cluster.await(

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /** Waits for one kind of message and picks its sender or receiver, since faults at random times seldom hit a step. */
 final class Ambush implements SimNetwork.Tap {
-    private static final List<Predicate<Message>> MOMENTS = List.of(
+    static final List<Predicate<Message>> MOMENTS = List.of(
             message -> message.getSnapshot().getNumber() > 0,
             message -> message.getSnapshot().getRecord().hasMeta(),
             message -> message.getPeer().getMergesCount() > 0,
@@ -40,16 +40,16 @@ final class Ambush implements SimNetwork.Tap {
     private boolean sprung;
     private boolean lifted;
 
-    private Ambush(SimCluster cluster, Consumer<Machine> strike) {
+    private Ambush(SimCluster cluster, Predicate<Message> moment, Consumer<Machine> strike) {
         this.cluster = cluster;
         this.world = cluster.world;
-        this.moment = world.pick(MOMENTS);
+        this.moment = moment;
         this.strike = strike;
     }
 
     /** Strikes a running server at most once, and not after the result has been run. */
-    static Runnable lay(SimCluster cluster, Consumer<Machine> strike) {
-        Ambush ambush = new Ambush(cluster, strike);
+    static Runnable lay(SimCluster cluster, Predicate<Message> moment, Consumer<Machine> strike) {
+        Ambush ambush = new Ambush(cluster, moment, strike);
         Runnable untap = cluster.network.tap(ambush);
         return () -> {
             ambush.lifted = true;

@@ -14,8 +14,11 @@ import dev.meander.sim.world.SimNetwork.Weather;
 import dev.meander.sim.world.World;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
+import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Injects faults, which overlap freely but for one rule: a disk is lost only while every range has three sound
@@ -34,6 +37,9 @@ public final class Nemesis {
     private final List<Town> towns;
     private final long longestNanos;
     private final List<Runnable> repairs = new ArrayList<>();
+    /** Few, so that one run meets the same step in many ways. */
+    private final List<Predicate<Message>> moments;
+
     private boolean storm;
     private boolean failedSync;
     /** A second loss for good could leave a zone, or the whole cluster, without a server to rebuild on. */
@@ -46,6 +52,9 @@ public final class Nemesis {
         this.meddler = meddler;
         this.towns = towns;
         this.longestNanos = longestNanos;
+        this.moments = Stream.generate(() -> world.pick(Ambush.MOMENTS))
+                .limit(world.between(1, 5))
+                .toList();
     }
 
     /** Does nothing if the fault is not allowed now. Some faults run the world for a while. */
@@ -137,7 +146,7 @@ public final class Nemesis {
     }
 
     private void ambush() {
-        later(Ambush.lay(cluster, machine -> {
+        later(Ambush.lay(cluster, world.pick(moments), machine -> {
             world.count("fault.ambush-sprung");
             world.trace(() -> "FAULT ambush of " + machine);
             switch (world.random().nextInt(3)) {

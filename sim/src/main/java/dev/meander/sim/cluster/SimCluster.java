@@ -12,6 +12,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.cluster.Host.LocalRange;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.History;
 import dev.meander.sim.load.SimClient;
@@ -70,7 +71,13 @@ public final class SimCluster {
 
     public SimClient addClient(UnaryOperator<ClientOptions> options) {
         Computer computer = network.add("c" + (clients.size() + 1), CLOCK_DRIFT);
-        SimClient client = new SimClient(world, network, computer, options.apply(ClientOptions.of(seeds())), history);
+        SimClient client = new SimClient(
+                world,
+                network,
+                computer,
+                options.apply(ClientOptions.of(seeds())),
+                history,
+                settings.nanos(Setting.RETENTION_MS));
         clients.add(client);
         return client;
     }

@@ -44,8 +44,8 @@ public final class SimClient {
         }
     }
 
-    /** How a read ended. */
-    public record Result(List<Hit> hits, @Nullable MeanderException error) {}
+    /** How a read ended. It is {@code excused} if it failed, saying so, for having run nearly as long as notes last. */
+    public record Result(List<Hit> hits, @Nullable MeanderException error, boolean excused) {}
 
     /** How a stream is consumed: the wait after each page, and the chance of stopping there. */
     public record Pace(long waitNanos, double quitting) {
@@ -57,10 +57,18 @@ public final class SimClient {
     public final AsyncClient client;
     private final World world;
     private final History history;
+    private final long retentionNanos;
     private int running;
     private Consumer<MeanderException> onFailure = error -> {};
 
-    public SimClient(World world, SimNetwork network, Computer computer, ClientOptions options, History history) {
+    public SimClient(
+            World world,
+            SimNetwork network,
+            Computer computer,
+            ClientOptions options,
+            History history,
+            long retentionNanos) {
+        this.retentionNanos = retentionNanos;
         this.world = world;
         this.history = history;
         this.computer = computer;
@@ -73,7 +81,7 @@ public final class SimClient {
         return running;
     }
 
-    /** Is told of every failed call, but for conflicts. */
+    /** Is told of every failed call, but for conflicts and excused reads. */
     public void onFailure(Consumer<MeanderException> onFailure) {
         this.onFailure = onFailure;
     }
@@ -238,10 +246,12 @@ public final class SimClient {
                             : "read." + question.kind().name().toLowerCase(Locale.ROOT));
             world.trace(() -> "ends " + read + " " + error);
             running--;
-            if (error != null && pace.waitNanos == 0) {
+            boolean excused =
+                    String.valueOf(error).contains("for longer than") && world.now() - begin > retentionNanos / 2;
+            if (error != null && !excused) {
                 failed(error);
             }
-            done.accept(new Result(hits, error));
+            done.accept(new Result(hits, error, excused));
         }
     }
 
