@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 public record Services(
         long node, Loop loop, Calls calls, ClusterMap map, Settings settings, VersionClock clock, Counters counters) {
 
+    /** For people to read. */
+    public String nameOf(long other) {
+        Server server = map.server(other);
+        return server == null ? "an unknown server" : server.getName();
+    }
+
     /** Null for a node that is unknown or gone for good. */
     public @Nullable String addressOf(long other) {
         Server server = map.server(other);

@@ -13,12 +13,15 @@ import dev.meander.wire.ReaderReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ground leader's account of read leases: who gets one, and so how far the log is complete. The descriptor's readers
  * are all who may hold a grant; one is taken off that list only after its last grant has run out.
  */
 final class Grants {
+    private static final Logger LOG = LoggerFactory.getLogger(Grants.class);
     /** Monotonic clocks may differ in rate by this much. */
     private static final double DRIFT = 1.05;
 
@@ -138,6 +141,12 @@ final class Grants {
             } else if (listed) {
                 holder.readmitNanos = nowNanos + READMIT_NANOS;
                 services.counters().count(READERS_DROPPED);
+                if (holder.replica != range.getLeaving()) {
+                    LOG.info(
+                            "range {} stops waiting for {}, which is slow or away",
+                            replica.id(),
+                            services.nameOf(Ids.nodeOf(holder.replica)));
+                }
             }
         }
         if (changed) {

@@ -12,12 +12,15 @@ import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves a replica: log the intent, add a learner, let it catch up, let the old replica's lease run out, swap the two in
  * a joint configuration. Each step follows from the descriptor alone, so a new leader carries on.
  */
 final class Mover {
+    private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
     private static final long SILENT_LEARNER_NANOS = 5_000_000_000L;
 
     private final Replica replica;
@@ -87,6 +90,10 @@ final class Mover {
             swap(range);
         } else if (nowNanos - learnerHeardNanos > SILENT_LEARNER_NANOS) {
             replica.services().counters().count(REPLICA_MOVES_ABANDONED);
+            LOG.warn(
+                    "range {} gives up moving to {}, which is silent or full",
+                    range.getId(),
+                    replica.services().nameOf(Ids.nodeOf(learner)));
             replica.redescribe(range.toBuilder().clearJoining().clearLeaving());
         }
     }

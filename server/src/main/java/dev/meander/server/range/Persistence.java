@@ -17,6 +17,8 @@ import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes one log for all ranges, and checkpoints. A checkpoint is a cut through the whole server between two tasks: the
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
  * it, and a split, a merge or a snapshot reaches the disk wholly or not at all.
  */
 public final class Persistence {
+    private static final Logger LOG = LoggerFactory.getLogger(Persistence.class);
     private static final long EARLY_CHECKPOINT_BYTES = 16 << 20;
     private static final long BACKLOG_BYTES = 96 << 20;
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
@@ -38,6 +41,7 @@ public final class Persistence {
     private List<Runnable> onSynced = new ArrayList<>();
     private int batchBytes;
     private long cluster;
+    private boolean full;
     private boolean identityChanged = true;
     private List<Server> savedServers = List.of();
     private long savedMapPosition;
@@ -126,6 +130,10 @@ public final class Persistence {
     }
 
     void tick(long nowNanos) {
+        if (full == disk.hasRoom()) {
+            full = !full;
+            LOG.warn(full ? "the disk is full: writes are refused until there is room" : "the disk has room again");
+        }
         boolean due = nowNanos - checkpointNanos >= services.settings().nanos(Setting.CHECKPOINT_MS);
         if (checkpointsInFlight == 0 && (due || changes.bytes() > EARLY_CHECKPOINT_BYTES)) {
             checkpoint();

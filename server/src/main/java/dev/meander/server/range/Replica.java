@@ -23,9 +23,12 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.ReplicaRecord;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
 public final class Replica implements Output {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     /** Longer than any election that a majority would need. */
     private static final long NO_MAJORITY_NANOS = 3_000_000_000L;
 
@@ -58,6 +61,7 @@ public final class Replica implements Output {
     private long electedTerm;
     private long electedNanos;
     private long leaderSeenNanos;
+    private boolean leaderless;
     private long announcedTerm;
     private long leaderLogBase;
 
@@ -239,6 +243,13 @@ public final class Replica implements Output {
         raft.tick();
         if (raft.leader() != 0) {
             leaderSeenNanos = nowNanos;
+        }
+        if (leaderless != (nowNanos - leaderSeenNanos > NO_MAJORITY_NANOS)) {
+            leaderless = !leaderless;
+            LOG.warn(
+                    "range {} {}",
+                    id(),
+                    leaderless ? "has no leader: this server cannot reach a majority of it" : "has a leader again");
         }
         if (kind == RangeKind.GROUND) {
             reader.tick(nowNanos, renewLease);

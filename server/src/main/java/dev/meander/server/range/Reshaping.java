@@ -14,9 +14,12 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.SplitCommand;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a split or a merge does to the replicas on one server. No row moves: rows are stored by key, not by range. */
 final class Reshaping {
+    private static final Logger LOG = LoggerFactory.getLogger(Reshaping.class);
     private static final int MAX_CUTS = 64;
 
     private Reshaping() {}
@@ -58,6 +61,13 @@ final class Reshaping {
     static void split(Replica parent, List<RangeDescriptor> parts) {
         Replicas replicas = parent.replicas();
         boolean leading = parent.raft().isLeader();
+        if (leading) {
+            LOG.info(
+                    "range {} splits {} ways at {} items",
+                    parent.id(),
+                    parts.size(),
+                    parent.state().items());
+        }
         parent.describe(parts.getFirst());
         for (RangeDescriptor part : parts.subList(1, parts.size()).reversed()) {
             RangeState state = parent.state().splitOff(Wire.span(part).start(), replicas.persistence.changes());
@@ -81,6 +91,9 @@ final class Reshaping {
         boolean resident = left.state().resident() || right.state().resident();
         left.state().save(replicas.persistence.changes());
         right.state().save(replicas.persistence.changes());
+        if (left.raft().isLeader()) {
+            LOG.info("range {} absorbs range {}", left.id(), right.id());
+        }
         replicas.retire(right);
         left.describe(merged);
         // Only cold ranges merge, so reading the rows again is cheaper than code that joins two indexes.

@@ -19,12 +19,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Catches an old copy of a disk, which looks sound from inside. Every batch carries its sender's count of log syncs,
  * every server saves the highest that it has seen of each peer, and a server that starts waits for their verdicts.
  */
 final class Witness {
+    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final int CONTROL_TICKS = 50;
 
     private final Replicas replicas;
@@ -37,6 +40,7 @@ final class Witness {
     private final Map<Long, Sighting> sightings = new HashMap<>();
     private final Set<Long> awaited = new TreeSet<>();
     private boolean changed;
+    private boolean eager = true;
     private long ticks;
 
     Witness(Replicas replicas, Disk disk, NodeRecord saved, Consumer<String> staleDisk) {
@@ -89,9 +93,7 @@ final class Witness {
     boolean admit(PeerBatch batch) {
         long from = batch.getFrom();
         if (batch.getStaleBoot() == boot) {
-            Server server = services.map().server(from);
-            staleDisk.accept("this disk is an old copy: " + (server == null ? "a peer" : server.getName())
-                    + " has seen it further on");
+            staleDisk.accept("this disk is an old copy: " + services.nameOf(from) + " has seen it further on");
             return false;
         }
         Sighting seen = sightings.getOrDefault(from, Sighting.getDefaultInstance());
@@ -121,7 +123,14 @@ final class Witness {
 
     void tick(long nowNanos) {
         awaited.removeIf(this::isGone);
-        boolean eager = nowNanos < patienceEndNanos;
+        if (eager && nowNanos >= patienceEndNanos) {
+            eager = false;
+            if (!awaited.isEmpty()) {
+                LOG.warn(
+                        "no word from {}; serving the ranges for which another voter has confirmed this disk",
+                        awaited.stream().map(services::nameOf).toList());
+            }
+        }
         if (eager || ticks % 2 == 0) {
             awaited.forEach(node -> replicas.peers.to(node).setHello(true));
         }
