@@ -14,7 +14,8 @@ is read into one array, which the message's bytes fields share.
 
 ## Figures
 
-`RoundTripBench`: the server thread's CPU in µs per round trip, on loopback, in the last two rounds of one run. The
+`RoundTripBench`: the server thread's CPU in µs per round trip, on loopback, in the last two rounds of one run.
+Given a credentials folder, it uses TLS. The
 client's is about the same. The machine was a 32-vCPU AMD EPYC virtual machine with a load average of 40, and the same
 figure moved by up to 1.6x between runs.
 

@@ -39,7 +39,7 @@ a 32 MB memtable and, for universal compaction, 16 runs before a merge. It misse
 its cheapest setting needed all of the 10 s allowed for a restart just to read. It wrote only 1.4x the bytes, so most of
 the gap is work per key, in the memtable and in each compaction.
 
-Packed runs win by 3.6x. Their price is about 700 lines of our own and twice the disk of levelled compaction. RocksDB
+Packed runs win by 3.6x. Their price is about 770 lines of our own and twice the disk of levelled compaction. RocksDB
 stays for what suits it: small records that are overwritten all the time, and the one atomic write that commits them
 with the list of runs.
 

@@ -118,6 +118,7 @@ final class MergedRows {
             return true;
         }
 
+        @SuppressWarnings("ReferenceEquality") // It asks whether the row lives in this very array.
         private boolean readBlock() {
             if (nextBlock == run.blocks) {
                 return false;
