@@ -15,6 +15,9 @@ import java.util.function.ToDoubleFunction;
 final class Balancer {
     private static final int WORST_TURNS = 24;
     private static final int ROTATING_TURNS = 48;
+    /** Of each sort, in a cluster that has settled. */
+    private static final int IDLE_TURNS = 4;
+
     private static final int MAX_TURNS = 160;
     private static final int NEIGHBOURS = 8;
     /** In mean servers. */
@@ -46,16 +49,17 @@ final class Balancer {
     }
 
     /** The most burdened servers, then a window that moves on each round. A turn that changes something adds more. */
-    List<Site> turns(int round) {
+    List<Site> turns(int round, int quietRounds) {
         List<Site> staying = sites.staying;
-        if (staying.size() > Policy.COPIES) {
-            staying.stream()
-                    .sorted(Comparator.comparingDouble(site -> -burden(site)))
-                    .limit(WORST_TURNS)
-                    .forEach(turns::add);
-            for (int i = 0; staying.size() > WORST_TURNS && i < Math.min(ROTATING_TURNS, staying.size()); i++) {
-                turns.add(staying.get(Math.floorMod((long) round * ROTATING_TURNS + i, staying.size())));
-            }
+        boolean idle = quietRounds > roundsPerSweep(staying.size());
+        int worst = idle ? IDLE_TURNS : WORST_TURNS;
+        int rotating = idle ? IDLE_TURNS : ROTATING_TURNS;
+        staying.stream()
+                .sorted(Comparator.comparingDouble(site -> -burden(site)))
+                .limit(worst)
+                .forEach(turns::add);
+        for (int i = 0; staying.size() > worst && i < Math.min(rotating, staying.size()); i++) {
+            turns.add(staying.get(Math.floorMod((long) round * rotating + i, staying.size())));
         }
         return turns;
     }

@@ -32,6 +32,7 @@ public record ClusterState(
      * @param usual the traffic of the last minute or so
      * @param recentMoves its moves of the last minutes, made while it had traffic
      * @param pending an order that was sent and does not show in the descriptor yet
+     * @param divisible false for a while after it was told to split by load and did not
      * @param ageMillis time since the range was made or split
      * @param coldMillis time since then, or since it was last {@link Policy#WARM}
      */
@@ -43,6 +44,7 @@ public record ClusterState(
             Traffic usual,
             double recentMoves,
             @Nullable Order pending,
+            boolean divisible,
             long ageMillis,
             long coldMillis) {}
 }

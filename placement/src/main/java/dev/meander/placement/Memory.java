@@ -12,23 +12,31 @@ import java.util.TreeMap;
  * changes hands over many rounds. Losing this costs only a little planning.
  */
 public final class Memory {
-    public static final Memory NONE = new Memory(0, 0, new TreeMap<>(), Adjacency.NONE);
+    public static final Memory NONE = new Memory(0, 0, 0, new TreeMap<>(), Adjacency.NONE);
 
     /** Kept by span, so that the pieces of a split inherit it. */
     record Goal(Span span, List<Long> nodes) {}
 
     final int round;
+    /** The rounds in a row that found nothing to do. */
+    final int quietRounds;
     /** Identifies the servers that the goals were chosen among. */
     final long membership;
 
     final Adjacency ground;
     private final NavigableMap<Key, Goal> goals;
 
-    Memory(int round, long membership, NavigableMap<Key, Goal> goals, Adjacency ground) {
+    Memory(int round, int quietRounds, long membership, NavigableMap<Key, Goal> goals, Adjacency ground) {
         this.round = round;
+        this.quietRounds = quietRounds;
         this.membership = membership;
         this.goals = goals;
         this.ground = ground;
+    }
+
+    /** The same, but no longer settled until every server has had another turn. */
+    public Memory roused() {
+        return new Memory(round, 0, membership, goals, ground);
     }
 
     /** Empty for ground that is not headed anywhere. */

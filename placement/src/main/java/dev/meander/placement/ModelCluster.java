@@ -38,6 +38,7 @@ public final class ModelCluster {
         private final List<Long> nodes;
         private Span span;
         private long leader;
+        private boolean divisible = true;
         private long cutRound;
         private long warmRound;
         private @Nullable RangeDescriptor descriptor;
@@ -101,6 +102,7 @@ public final class ModelCluster {
     }
 
     public void setItems(long items) {
+        memory = memory.roused();
         itemsPerCell = (double) items / cells.length;
         ranges.values().forEach(range -> range.load = null);
     }
@@ -108,11 +110,13 @@ public final class ModelCluster {
     /** Gives the rates of each span; sizes are filled in. */
     public void setTraffic(Function<Span, RangeLoad> traffic) {
         this.traffic = traffic;
+        memory = memory.roused();
         ranges.values().forEach(range -> range.load = null);
     }
 
     public void setForecast(@Nullable Forecast forecast) {
         this.forecast = forecast;
+        memory = memory.roused();
     }
 
     public List<Range> ranges(Span span) {
@@ -141,10 +145,8 @@ public final class ModelCluster {
 
     /** Returns the rounds that it took, or throws if {@code limit} were not enough. */
     public int settle(int limit) {
-        int quiet = 0;
         for (int round = 1; round <= limit; round++) {
-            quiet = round().settled() ? quiet + 1 : 0;
-            if (quiet > Planner.roundsToSettle(servers.size())) {
+            if (round().settled()) {
                 return round;
             }
         }
@@ -180,6 +182,7 @@ public final class ModelCluster {
                     Traffic.of(load(range)),
                     0,
                     null,
+                    range.divisible,
                     (rounds - range.cutRound) * ROUND_MILLIS,
                     (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS));
         }
@@ -210,24 +213,28 @@ public final class ModelCluster {
 
     private void splitItself(Range range) {
         RangeKind kind = RangeKind.of(range.span.start());
-        if (policy.fullness(kind, (double) load(range).getItems(), 0) <= 1 && policy.heat(load(range)) <= 1) {
-            return;
+        boolean due = policy.fullness(kind, (double) load(range).getItems(), 0) > 1 || policy.heat(load(range)) > 1;
+        Range right = due ? halve(range) : null;
+        if (right != null) {
+            splitItself(right);
+            splitItself(range);
         }
+    }
+
+    /** Returns the right half, or null if there is nowhere to cut. */
+    private @Nullable Range halve(Range range) {
         long low = (range.span.start().cell() >>> 1) + (range.span.end().cell() >>> 1);
         long high = low + 1;
-        if (kind == RangeKind.GROUND) {
+        if (Span.GROUND.overlaps(range.span)) {
             int first = index(range.span.start());
             int count = index(range.span.end()) - first;
             if (count < 2) {
-                return;
+                return null;
             }
             low = cells[first + (count - 1) * 2 / 5];
             high = cells[first + Math.ceilDiv((count - 1) * 3, 5)];
         }
-        if (low < high) {
-            splitItself(split(range, Cells.coarseBetween(new Key(low, 0), new Key(high, 0))));
-            splitItself(range);
-        }
+        return low < high ? split(range, Cells.coarseBetween(new Key(low, 0), new Key(high, 0))) : null;
     }
 
     private Range split(Range left, Key key) {
@@ -264,7 +271,10 @@ public final class ModelCluster {
         Range range = named(order.getRange());
         switch (order.getActionCase()) {
             case MOVE -> move(range, order.getMove());
-            case SPLIT -> order.getSplit().getKeysList().reversed().forEach(key -> split(range, Wire.key(key)));
+            case SPLIT -> {
+                order.getSplit().getKeysList().reversed().forEach(key -> split(range, Wire.key(key)));
+                range.divisible = order.getSplit().getWays() == 0 || halve(range) != null;
+            }
             case MERGE -> {
                 Range right = named(order.getMerge());
                 require(range.span.end().equals(right.span.start()), "a merge of ranges that are apart");

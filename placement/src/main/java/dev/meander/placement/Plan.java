@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What one round of planning decided.
  *
- * @param settled nothing is running, ordered or waiting for its turn
+ * @param settled nothing is running, ordered or waiting, and every server has since had a turn to object
  * @param memory to be handed to the next round
  */
 public record Plan(List<Addressed> orders, boolean settled, Memory memory) {

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.meander.geo.Key;
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.protocol.RangeKind;
+import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -79,11 +80,6 @@ public final class Planner {
         return planner.result();
     }
 
-    /** The settled rounds in a row after which every server has had its turn, and the cluster is truly settled. */
-    public static int roundsToSettle(int servers) {
-        return Balancer.roundsPerSweep(servers);
-    }
-
     /** Works for roughly this long. True once the round is over. */
     public boolean advance(double budgetMicros) {
         return steps.advance(budgetMicros);
@@ -91,8 +87,12 @@ public final class Planner {
 
     /** Only once the round is over. */
     public Plan result() {
-        boolean settled = state.complete() && state.steady() && !changing && goals.isEmpty() && orders.given.isEmpty();
-        return new Plan(orders.given, settled, new Memory(memory.round + 1, sites.membership(), goals, groundLinks));
+        boolean quiet = state.complete() && state.steady() && !changing && goals.isEmpty() && orders.given.isEmpty();
+        int quietRounds = quiet && sameServers ? Math.min(memory.quietRounds + 1, Integer.MAX_VALUE - 1) : 0;
+        return new Plan(
+                orders.given,
+                quietRounds > Balancer.roundsPerSweep(sites.staying.size()),
+                new Memory(memory.round + 1, quietRounds, sites.membership(), goals, groundLinks));
     }
 
     private void take(RangeState range) {
@@ -127,6 +127,13 @@ public final class Planner {
         steps.each(() -> ground.pieces, 0.3, piece -> {
             double explained = Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit());
             ground.weigh(piece, explained * sites.workUnit());
+            int ways = Splits.waysForSurge(piece, sites);
+            if (ways > 1 && !piece.busy) {
+                orders.add(
+                        piece, piece.order().setSplit(Order.Split.newBuilder().setWays(ways)));
+            }
+            // Moving it whole would only move the problem, and hold up the split.
+            piece.pinned |= ways > 1;
         });
     }
 
@@ -195,7 +202,9 @@ public final class Planner {
         Supplier<Balancer> balancer = Suppliers.memoize(
                 () -> new Balancer(sites, territories, links.get(), new Score(sites, territories, kind)));
         steps.eachCosting(
-                () -> toBalance.get().isEmpty() ? List.of() : balancer.get().turns(memory.round),
+                () -> toBalance.get().isEmpty()
+                        ? List.of()
+                        : balancer.get().turns(memory.round, sameServers ? memory.quietRounds : 0),
                 site -> balancer.get().takeTurn(site));
     }
 

@@ -12,7 +12,7 @@ final class Score {
     private static final double[] CUT = {13.0 / 3, 4.0 / 3, 1.0 / 3, 0};
 
     private static final double SIZE_BAND = 0.05;
-    private static final double SIZE_WEIGHT = 10;
+    private static final double SIZE_WEIGHT = 15;
     private static final double CALM_BAND = 0.3;
     private static final double CALM_WEIGHT = 2;
     private static final double SURGE_BAND = 0.35;

@@ -10,11 +10,15 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The splits that a range cannot see the need for: homes, so that every server leads its part of the writes, and
- * everything ahead of a bulk import. Coarse cuts come first and the rest once the pieces are in place, so that no
+ * The splits that a range cannot see the need for: homes, so that every server leads its part of the writes;
+ * surges too lumpy to spread; and everything ahead of a bulk import. Coarse cuts come first and the rest once the pieces are in place, so that no
  * server ever holds all the ranges of a large import.
  */
 final class Splits {
+    /** The work of one piece of a surge, in mean servers. */
+    static final double SURGE_PART = 0.2;
+
+    private static final long LEAST_AGE_MILLIS = 2000;
     private static final int MAX_KEYS = 31;
     private static final int LEAST_COARSE_CUTS = 1024;
     /** Homes that a split by size left slightly wider than planned are not worth another. */
@@ -35,6 +39,13 @@ final class Splits {
         double mostLed = Math.ceilDiv(homes.size(), this.servers) * widestHome * this.servers;
         unevenHomes =
                 homes.size() < 3 * this.servers && mostLed > UNEVEN_LEADERS && parts(widestHome, this.servers) == 1;
+    }
+
+    /** A range that is not hot by its own measure may still be too large a part of a server's work to be placed. */
+    static int waysForSurge(Piece piece, Sites sites) {
+        double surge = piece.surgeWork / sites.workUnit();
+        boolean tooLarge = surge > 2 * SURGE_PART && piece.state.divisible() && sites.staying.size() > Policy.COPIES;
+        return tooLarge && piece.state.ageMillis() > LEAST_AGE_MILLIS ? (int) Math.ceil(surge / SURGE_PART) : 1;
     }
 
     /** A home's share of all names. */

@@ -23,6 +23,7 @@ final class Ledger {
     /** An order that has not shown by then was ignored or lost. */
     private static final long ORDER_NANOS = 2 * Timing.SECOND;
 
+    private static final long INDIVISIBLE_NANOS = 30 * Timing.SECOND;
     private static final double MOVE_MEMORY_NANOS = 120.0 * Timing.SECOND;
     private static final long FIRST_REPORT_NANOS = 2 * Timing.SECOND;
     /** Balancing waits while more than one range in this many is too new to have reported its size. */
@@ -50,6 +51,7 @@ final class Ledger {
         Order pending;
 
         long orderedNanos;
+        long divisibleNanos;
 
         Entry(long nanos) {
             traffic = new TrafficHistory(nanos);
@@ -65,6 +67,7 @@ final class Ledger {
                 bornNanos = nanos;
                 warmNanos = nanos;
                 traffic = new TrafficHistory(nanos);
+                divisibleNanos = 0;
             }
             if (moves >= 0 && range.getMoves() == moves + 1 && traffic.usual().replicaWork() > 1) {
                 recentMoves++;
@@ -108,6 +111,9 @@ final class Ledger {
         Entry entry = entry(order.getRange(), now);
         entry.pending = order;
         entry.orderedNanos = now;
+        if (order.getSplit().getWays() > 0) {
+            entry.divisibleNanos = now + INDIVISIBLE_NANOS;
+        }
     }
 
     View view() {
@@ -153,6 +159,7 @@ final class Ledger {
                 entry.traffic.usual(),
                 entry.recentMoves,
                 entry.pending,
+                now >= entry.divisibleNanos,
                 (now - entry.bornNanos) / Timing.MILLI,
                 (now - entry.warmNanos) / Timing.MILLI);
     }

@@ -35,7 +35,7 @@ final class Planning {
     private long dueNanos;
     private long roundNanos;
     private long plannedNanos;
-    private int settledRounds;
+    private boolean settled;
     private @Nullable BulkImport bulkImport;
     private long layoutNanos;
 
@@ -49,8 +49,7 @@ final class Planning {
     }
 
     boolean settled() {
-        return settledRounds > Planner.roundsToSettle(roster.up())
-                && plannedNanos > Math.max(layoutNanos, roster.changedNanos());
+        return settled && plannedNanos > Math.max(layoutNanos, roster.changedNanos());
     }
 
     void expect(Forecast forecast) {
@@ -73,6 +72,9 @@ final class Planning {
             return;
         }
         running = true;
+        if (roundNanos <= layoutNanos) {
+            memory = memory.roused();
+        }
         roundNanos = now;
         Ledger.View view = ledger.view();
         if (bulkImport != null && !bulkImport.follow(view.ranges(), now)) {
@@ -101,7 +103,7 @@ final class Planning {
         long now = host.loop().nanos();
         running = false;
         memory = plan.memory();
-        settledRounds = plan.settled() ? settledRounds + 1 : 0;
+        settled = plan.settled();
         plannedNanos = roundNanos;
         dueNanos = now + Math.max(settled() ? SETTLED_REST : BUSY_REST, (now - roundNanos) / 2);
         Map<Long, OrderBatch.Builder> batches = new LinkedHashMap<>();

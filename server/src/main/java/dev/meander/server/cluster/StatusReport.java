@@ -71,7 +71,16 @@ final class StatusReport {
         List<RangeState> ranges = host.map().routes(Span.ALL).stream()
                 .filter(route -> seen.add(route.range().getId()))
                 .map(route -> new RangeState(
-                        route.range(), route.hint().getLeader(), idle, Traffic.NONE, Traffic.NONE, 0, null, 0, 0))
+                        route.range(),
+                        route.hint().getLeader(),
+                        idle,
+                        Traffic.NONE,
+                        Traffic.NONE,
+                        0,
+                        null,
+                        false,
+                        0,
+                        0))
                 .toList();
         List<ServerState> servers = host.map().servers().stream()
                 .map(server -> new ServerState(server, false, true, 0))

@@ -113,7 +113,8 @@ public final class QueryService {
         double micros =
                 REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, (services.loop().nanos() - nowNanos) / 1e3);
         ground.used()
-                .forEach(replica -> replica.recordRead(micros / ground.used().size()));
+                .forEach(replica ->
+                        replica.recordRead(area, micros / ground.used().size()));
         services.counters().count(QUERIES);
         return Message.newBuilder().setQueryReply(reply.setLoad(queue.load()));
     }

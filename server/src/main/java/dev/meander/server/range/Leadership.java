@@ -120,8 +120,7 @@ public final class Leadership {
         }
         switch (order.getActionCase()) {
             case MOVE -> mover.begin(order.getMove());
-            case SPLIT ->
-                split(order.getSplit().getKeysList().stream().map(Wire::key).toList());
+            case SPLIT -> split(keysFor(order.getSplit()));
             case MERGE -> merger.begin(order.getMerge());
             case LEAD -> handOver(order.getLead());
             case ACTION_NOT_SET -> {}
@@ -238,6 +237,12 @@ public final class Leadership {
         if (replica.kind() != RangeKind.GROUND || !grants.reviseReaders(nowNanos)) {
             mover.step(nowNanos);
         }
+    }
+
+    private List<Key> keysFor(Order.Split split) {
+        return split.getWays() == 0
+                ? split.getKeysList().stream().map(Wire::key).toList()
+                : splitPolicy.byLoad(split.getWays(), replica.services().loop().nanos(), readMicros());
     }
 
     private void split(List<Key> keys) {

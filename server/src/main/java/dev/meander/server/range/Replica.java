@@ -3,6 +3,8 @@ package dev.meander.server.range;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.ELECTIONS_WON;
 
+import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
@@ -138,8 +140,11 @@ public final class Replica implements Output {
         return state.resident();
     }
 
-    public void recordRead(double micros) {
+    public void recordRead(Area area, double micros) {
         reader.readMicros.add(micros);
+        if (area instanceof Circle circle) {
+            leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle));
+        }
     }
 
     public long retentionNanos() {

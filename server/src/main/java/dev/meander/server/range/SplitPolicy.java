@@ -4,6 +4,7 @@ import static dev.meander.server.base.Counters.Event.SPLITS_BY_LOAD;
 import static dev.meander.server.base.Counters.Event.SPLITS_BY_SIZE;
 
 import dev.meander.geo.Cells;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
@@ -13,8 +14,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
-/** Decides when and where a range splits: by size at the quantiles of its items, by load at those of recent writes. */
+/**
+ * Decides when and where a range splits: by size at the quantiles of its items, by load at those of the keys lately
+ * written and the centres lately searched.
+ */
 final class SplitPolicy {
     private static final int SAMPLE = 256;
     private static final int MAX_WAYS = 8;
@@ -27,7 +32,9 @@ final class SplitPolicy {
     private final Policy policy;
     private final Rate writes;
     private final Key[] written = new Key[SAMPLE];
+    private final Circle[] searched = new Circle[SAMPLE];
     private long writeCount;
+    private long searchCount;
     private Span span;
     private long coolNanos;
 
@@ -42,6 +49,11 @@ final class SplitPolicy {
     void recordWrite(Key key) {
         writes.add(1);
         written[(int) (writeCount++ % SAMPLE)] = key;
+    }
+
+    /** The leader's own searches stand for those of all replicas. */
+    void recordSearch(Circle circle) {
+        searched[(int) (searchCount++ % SAMPLE)] = circle;
     }
 
     double writesPerSecond() {
@@ -66,9 +78,7 @@ final class SplitPolicy {
         RangeState state = replica.state();
         boolean ground = replica.kind() == RangeKind.GROUND;
         double size = policy.fullness(replica.kind(), (double) state.items(), (double) state.bytes());
-        double writeHeat = replica.replicas().importing() ? 0 : policy.heat(writes.perSecond(), 0);
-        double readHeat = policy.heat(0, readMicros);
-        double heat = ground ? writeHeat + readHeat : 0;
+        double heat = ground ? policy.heat(loadWrites(), readMicros) : 0;
         if (heat <= 1) {
             coolNanos = Math.max(coolNanos, nowNanos);
         }
@@ -76,15 +86,40 @@ final class SplitPolicy {
             replica.services().counters().count(SPLITS_BY_SIZE);
             return cutItems(ways(size));
         }
-        if (nowNanos - coolNanos < HOT_FOR_NANOS
-                || state.items() < 2 * MIN_ITEMS_PER_HOT_PART
-                || !replica.use(nowNanos)) {
+        return nowNanos - coolNanos < HOT_FOR_NANOS ? List.of() : byLoad(ways(heat), nowNanos, readMicros);
+    }
+
+    /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */
+    List<Key> byLoad(int wanted, long nowNanos, double readMicros) {
+        long items = replica.state().items();
+        if (replica.kind() != RangeKind.GROUND || items < 2 * MIN_ITEMS_PER_HOT_PART || !replica.use(nowNanos)) {
             return List.of();
         }
         coolNanos = nowNanos;
-        replica.services().counters().count(SPLITS_BY_LOAD);
-        int ways = (int) Math.min(ways(heat), state.items() / MIN_ITEMS_PER_HOT_PART);
-        return writeHeat > readHeat ? cutWrites(ways) : cutItems(ways);
+        int ways = Math.clamp(Math.min(wanted, items / MIN_ITEMS_PER_HOT_PART), 2, MAX_WAYS);
+        double writeHeat = policy.heat(loadWrites(), 0);
+        double readHeat = policy.heat(0, readMicros);
+        List<Key> keys = new ArrayList<>();
+        addInside(Arrays.stream(written).filter(Objects::nonNull), writeHeat / Math.max(writeHeat, readHeat), keys);
+        addInside(
+                Arrays.stream(searched).filter(Objects::nonNull).map(circle -> new Key(circle.cell(), 0)),
+                readHeat / Math.max(writeHeat, readHeat),
+                keys);
+        keys.sort(null);
+        // With no sample to go by, as when other replicas get all the searches, load is taken to follow the items.
+        List<Key> cuts = searchCount == 0 && readHeat > writeHeat ? cutItems(ways) : cuts(keys, ways);
+        if (cuts.stream().anyMatch(span.start()::isBefore)) {
+            replica.services().counters().count(SPLITS_BY_LOAD);
+        }
+        return cuts;
+    }
+
+    private double loadWrites() {
+        return replica.replicas().importing() ? 0 : writes.perSecond();
+    }
+
+    private void addInside(Stream<Key> sample, double share, List<Key> keys) {
+        sample.limit(Math.round(share * SAMPLE)).filter(span::contains).forEach(keys::add);
     }
 
     private static int ways(double excess) {
@@ -95,16 +130,6 @@ final class SplitPolicy {
         return replica.kind() == RangeKind.GROUND
                 ? cuts(replica.state().quantiles(ways * STEPS_PER_PART), ways)
                 : replica.state().quantiles(ways);
-    }
-
-    private List<Key> cutWrites(int ways) {
-        return cuts(
-                Arrays.stream(written)
-                        .filter(Objects::nonNull)
-                        .filter(span::contains)
-                        .sorted()
-                        .toList(),
-                ways);
     }
 
     private static List<Key> cuts(List<Key> sorted, int ways) {
