@@ -152,9 +152,7 @@ final class ImportCommand extends ClientCommand implements Report {
         try {
             Sample sample = Sample.of(file, options());
             terminal().say("Laying out ranges for about " + Terminal.number(sample.items()) + " items...");
-            if (!Layout.prepare(client, sample)) {
-                note("the ranges are still being laid out, so the import starts slowly");
-            }
+            Layout.prepare(client, sample);
         } catch (BadFileException e) {
             // The import meets the same fault, and says what it saved before it.
             note("the file could not be sampled");

@@ -78,7 +78,7 @@ final class StatusCommand extends ClientCommand {
         }
         cluster.local()
                 .ifPresent(local -> local.names().stream()
-                        .filter(name -> local.process(name).isEmpty())
+                        .filter(name -> local.process(name).isEmpty() && isWanted(name, status))
                         .forEach(name -> print(List.of(
                                 name + " is not running. Its log is " + local.log(name),
                                 "  To start it: meander cluster start-node " + name + " --dir " + local.dir()))));
@@ -87,6 +87,13 @@ final class StatusCommand extends ClientCommand {
     private void print(List<String> paragraph) {
         terminal().print("");
         paragraph.forEach(terminal()::print);
+    }
+
+    /** False for a server that has been drained, or has left for good. */
+    private static boolean isWanted(String name, ClusterStatus status) {
+        return status.getNodesList().stream()
+                .anyMatch(
+                        node -> node.getName().equals(name) && !node.getState().equals("drained"));
     }
 
     private static String verdict(ClusterStatus status) {

@@ -8,21 +8,23 @@ import java.util.List;
 
 /** Has the cluster split and place its ranges while they are still empty, and so cheap to move. */
 public final class Layout {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    /** Waiting must stay a small part of the import that it is meant to shorten. */
+    private static final Duration PATIENCE_PER_ITEM = Duration.ofNanos(500);
+
+    private static final Duration MAX_PATIENCE = Duration.ofMinutes(5);
     private static final Duration POLL = Duration.ofMillis(100);
 
     private Layout() {}
 
-    /** False if the cluster is still at it. Loading is safe then too, only slower. */
-    public static boolean prepare(MeanderClient client, Sample sample) {
+    /** May return while the cluster is still at it, since loading is safe meanwhile. */
+    public static void prepare(MeanderClient client, Sample sample) {
         List<Write> places = sample.entries().stream().map(Sample.Entry::place).toList();
+        long patienceNanos = Math.min(PATIENCE_PER_ITEM.toNanos() * sample.items(), MAX_PATIENCE.toNanos());
+        boolean done = client.layOut(places, sample.items(), sample.bytes());
         long startNanos = System.nanoTime();
-        for (boolean done = client.layOut(places, sample.items(), sample.bytes()); !done; done = client.isLaidOut()) {
-            if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-                return false;
-            }
+        while (!done && System.nanoTime() - startNanos < patienceNanos) {
             Uninterruptibles.sleepUninterruptibly(POLL);
+            done = client.isLaidOut();
         }
-        return true;
     }
 }

@@ -1,0 +1,30 @@
+# Starting processes
+
+## Who founds a cluster
+
+A founder that returns with an empty disk must join, or there are two clusters. A flag for the first start alone is
+safe until somebody leaves it in a unit file. Founding when no listed server answers is wrong just when it matters:
+after an outage, with the founder up first. So `--init` founds only when every other listed server says that it has no
+cluster, and the server does not listen until then, which makes two founders wait for each other rather than both
+succeed. The price is that all listed servers must be up for the very first start.
+
+## Whose pid it is
+
+A local cluster's processes outlive the command, so a pid in `cluster.json` may have been reused. Java works out a
+process's start time from the boot time, which moves when the wall clock is set. Each process therefore carries a mark
+of its cluster and name as its first argument, and only a process with that mark is ever signalled.
+
+## The demo on two cores
+
+With both compilers, seven JVMs spent most of the demo compiling. On two cores of a busy machine:
+
+| Compilers | Load, items a second | Search p50 | Search p99 | Failed searches | CPU in all |
+|---|---|---|---|---|---|
+| Both (7e1c7fd) | 4,900 | 31.5 ms | 10 s | 528 | 208 s |
+| The quick one alone | 16,700 | 2.0 ms | 68 ms | 0 | 126 s |
+
+A fix to the client's re-sending of slow reads landed between the two runs, and may account for some of the failures.
+The demo uses the quick compiler alone below 12 cores; real servers always use both.
+
+The demo lowers `range.hot-writes` to suit its small traffic. Set from the start, that made the load itself a surge:
+650 ranges, which then all merged in the middle of the show. It is now set at the restart that follows the load.
