@@ -12,7 +12,7 @@ import dev.meander.protocol.Loop;
  */
 final class NoteWindow {
     /** How much faster than ours a server's clock may run. */
-    private static final double DRIFT = 1.02;
+    private static final double DRIFT = 1.05;
 
     private static final long MIN_SLACK_NANOS = 20_000_000;
     /** The usual delay stays high for a while after an outage, and a window past the retention is refused. */
