@@ -15,6 +15,8 @@ import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,6 +41,7 @@ final class Witness {
     private final long patienceEndNanos;
     private final Map<Long, Sighting> sightings = new HashMap<>();
     private final Set<Long> awaited = new TreeSet<>();
+    private final Set<Long> vouched = new HashSet<>();
     private boolean changed;
     private boolean eager = true;
     private long ticks;
@@ -73,16 +76,22 @@ final class Witness {
         if (!confirmed()) {
             return false;
         }
-        long[] others = replica.descriptor().getMembers().getVotersList().stream()
-                .mapToLong(Ids::nodeOf)
-                .filter(node -> node != services.node())
-                .toArray();
-        for (long node : others) {
-            if (!awaited.contains(node) && !isGone(node)) {
-                return true;
-            }
+        if (awaited.isEmpty()) {
+            return true;
         }
-        return others.length == 0 || awaited.isEmpty();
+        // The saved descriptor may be behind the log, and both behind the rest of the group.
+        Set<Long> others = new TreeSet<>(replica.descriptor().getMembers().getVotersList());
+        others.addAll(replica.raft().members().getVotersList());
+        ClusterMap.Route route = services.map().route(replica.span().start());
+        if (route != null) {
+            others.addAll(route.range().getMembers().getVotersList());
+        }
+        List<Long> nodes = others.stream()
+                .map(Ids::nodeOf)
+                .filter(node -> node != services.node())
+                .toList();
+        nodes.stream().filter(node -> !vouched.contains(node)).forEach(awaited::add);
+        return nodes.isEmpty() || nodes.stream().anyMatch(vouched::contains);
     }
 
     void sign(PeerBatch.Builder batch) {
@@ -117,6 +126,7 @@ final class Witness {
         }
         if (batch.getConfirmedBoot() == boot) {
             awaited.remove(from);
+            vouched.add(from);
         }
         return true;
     }
