@@ -19,6 +19,7 @@ final class Meter {
     /**
      * Messages are those sent per second, by the mean and the busiest server.
      *
+     * @param meanLinks open at the end
      * @param links the most that any server had open
      * @param leaderCpuSeconds spent by whichever server led the control range, on all of its work
      * @param leaderPeak the same for its worst second
@@ -29,17 +30,19 @@ final class Meter {
             int ranges,
             double meanMessages,
             double mostMessages,
+            double meanLinks,
             int links,
             double leaderCpuSeconds,
             double leaderPeak,
             double heapMegabytes) {
-        static final String HEADING = "%-20s %8s %7s %10s %10s %10s %12s %12s %12s %10s"
+        static final String HEADING = "%-20s %8s %7s %10s %10s %10s %10s %12s %12s %12s %10s"
                 .formatted(
                         "phase",
                         "seconds",
                         "ranges",
                         "msg/s mean",
                         "msg/s max",
+                        "links mean",
                         "links max",
                         "leader CPU s",
                         "mean cores",
@@ -48,13 +51,14 @@ final class Meter {
 
         @Override
         public String toString() {
-            return "%-20s %8.1f %7d %10.0f %10.0f %10d %12.2f %12.3f %12.3f %10.1f"
+            return "%-20s %8.1f %7d %10.0f %10.0f %10.0f %10d %12.2f %12.3f %12.3f %10.1f"
                     .formatted(
                             phase,
                             seconds,
                             ranges,
                             meanMessages,
                             mostMessages,
+                            meanLinks,
                             links,
                             leaderCpuSeconds,
                             leaderCpuSeconds / seconds,
@@ -99,6 +103,10 @@ final class Meter {
                 cluster.ranges(Span.ALL).size(),
                 sent.getAverage() / seconds,
                 sent.getMax() / seconds,
+                cluster.running().stream()
+                        .mapToInt(machine -> machine.computer.openLinks())
+                        .average()
+                        .orElse(0),
                 links,
                 leaderNanos / 1e9,
                 leaderPeakNanos / 1e9,

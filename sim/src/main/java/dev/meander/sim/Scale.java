@@ -82,6 +82,7 @@ final class Scale {
         report(meter.finish(clients + " clients start"));
 
         cluster.machines.forEach(machine -> machine.stop(true));
+        world.forgetTheDead();
         cluster.machines.forEach(Machine::start);
         phase("all restart", () -> settled(client) && cluster.fullyReplicated());
         query(client);
@@ -91,6 +92,7 @@ final class Scale {
                         machine.zone().equals(cluster.machines.getFirst().zone()))
                 .toList();
         zone.forEach(machine -> machine.stop(true));
+        world.forgetTheDead();
         long outage = world.now() + 60 * SECONDS;
         phase("a third die", () -> world.now() >= outage);
         query(client);
@@ -116,6 +118,7 @@ final class Scale {
         ready.forEach(CompletableFuture::join);
         wave.forEach(client -> cluster.network.kill(client.loop, false));
         cluster.clients.removeAll(wave);
+        world.forgetTheDead();
     }
 
     private void query(SimClient client) {

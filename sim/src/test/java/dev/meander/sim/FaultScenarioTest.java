@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -17,6 +18,8 @@ import dev.meander.sim.cluster.MajorityCheck;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.Order;
+import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -133,6 +136,43 @@ class FaultScenarioTest {
         }
         stage.put(bike(1), PLACE);
         leader.start();
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aReturningReplicaMakesAMajorityWithOneThatJoinedWhileItWasAway(long seed) {
+        Stage stage = new Stage(seed, 7, Map.of());
+        stage.put(bike(0), PLACE);
+        Key key = key(bike(0), PLACE);
+        List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(key));
+        List<Machine> rest = stage.cluster.running().stream()
+                .filter(machine -> !old.contains(machine))
+                .toList();
+        stage.place(Key.CONTROL, rest.subList(0, 3));
+        long leaving = old.get(1).host().self().getId();
+        long joining = rest.getLast().host().self().getId();
+        old.get(0).stop(true);
+        stage.cluster.await("a move", 20, () -> {
+            RangeDescriptor range = stage.cluster.rangeOf(key);
+            Order.Move.Builder move = Order.Move.newBuilder().setAdd(joining).setRemove(leaving);
+            stage.cluster.order(Order.newBuilder().setRange(range.getId()).setMove(move));
+            return Wire.replicaOn(range, leaving) == 0;
+        });
+        old.get(1).stop(true);
+        old.get(2).stop(true);
+        stage.world.runFor(5 * SECONDS);
+        old.get(0).start();
+        stage.cluster.await(
+                "an answer",
+                20,
+                () -> stage.client
+                                .readNow(Question.search(new Area.Circle(PLACE, 0)))
+                                .hits()
+                                .size()
+                        == 1);
+        old.get(1).start();
+        old.get(2).start();
         stage.finish();
     }
 

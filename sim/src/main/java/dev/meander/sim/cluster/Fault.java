@@ -5,6 +5,8 @@ import java.util.Locale;
 /** Everything that can be done to a cluster. */
 public enum Fault {
     KILL,
+    /** A server hands over its leadership and its leases, and then stops. */
+    CLEAN_STOP,
     POWER_LOSS,
     /** Every server loses power at once. */
     BLACKOUT,

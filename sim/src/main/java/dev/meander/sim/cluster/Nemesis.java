@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
 import dev.meander.geo.Span;
+import dev.meander.server.Node;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
@@ -17,6 +18,7 @@ import dev.meander.wire.DrainRequest;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -67,6 +69,7 @@ public final class Nemesis {
         world.trace(() -> "FAULT " + fault + " " + victim);
         switch (fault) {
             case KILL -> stop(victim, false);
+            case CLEAN_STOP -> cleanStop(victim);
             case POWER_LOSS -> stop(victim, true);
             case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
             case PAUSE -> pause(anyProcess(victim));
@@ -134,6 +137,25 @@ public final class Nemesis {
     private void stop(Machine machine, boolean powerLoss) {
         machine.stop(powerLoss);
         later(machine::start);
+    }
+
+    /** However far it has got, the server is stopped and started again when the fault ends. */
+    private void cleanStop(Machine victim) {
+        SimLoop loop = victim.loop();
+        Node node = victim.node();
+        AtomicBoolean stopped = new AtomicBoolean();
+        Runnable stop = () -> {
+            if (loop.alive() && stopped.compareAndSet(false, true)) {
+                victim.stop(false);
+            }
+        };
+        loop.execute(() -> node.handOver(stop));
+        later(() -> {
+            stop.run();
+            if (stopped.get()) {
+                victim.start();
+            }
+        });
     }
 
     private SimLoop anyProcess(Machine victim) {

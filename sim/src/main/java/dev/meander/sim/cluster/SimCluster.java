@@ -34,7 +34,8 @@ import java.util.stream.Stream;
 /** Servers and clients on one network, seen from above: it can look inside every server, which no client can. */
 public final class SimCluster {
     public static final int REPLICAS = 3;
-    private static final double CLOCK_DRIFT = 0.01;
+    /** Either way, so two clocks differ in rate by just under the 5% that the guarantees assume. */
+    private static final double CLOCK_DRIFT = 0.024;
 
     public final World world;
     public final SimNetwork network;

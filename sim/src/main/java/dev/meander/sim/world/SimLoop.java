@@ -72,7 +72,7 @@ public final class SimLoop implements Loop {
 
     /** Runs the task in this process at a true time, or as soon after as it is not paused. */
     public void at(long time, Runnable task) {
-        world.at(time, () -> {
+        world.at(time, this, () -> {
             if (pauses > 0 || !overdue.isEmpty()) {
                 overdue.add(task);
             } else {

@@ -16,7 +16,7 @@ public final class World {
     public static final long MILLIS = 1_000_000;
     public static final long SECONDS = 1_000_000_000;
 
-    private record Event(long time, long order, Runnable task) implements Comparable<Event> {
+    private record Event(long time, long order, @Nullable SimLoop process, Runnable task) implements Comparable<Event> {
         @Override
         public int compareTo(Event other) {
             return time != other.time ? Long.compare(time, other.time) : Long.compare(order, other.order);
@@ -43,10 +43,19 @@ public final class World {
     }
 
     public void at(long time, Runnable task) {
+        at(time, null, task);
+    }
+
+    /** Frees the memory that dead processes hold through their timers. */
+    public void forgetTheDead() {
+        events.removeIf(event -> event.process != null && !event.process.alive());
+    }
+
+    void at(long time, @Nullable SimLoop process, Runnable task) {
         if (++scheduled > eventLimit) {
             throw new Violation("liveness", "something spins: " + eventLimit + " events by " + format(now));
         }
-        events.add(new Event(Math.max(time, now), scheduled, task));
+        events.add(new Event(Math.max(time, now), scheduled, process, task));
     }
 
     public void after(long delay, Runnable task) {
