@@ -70,6 +70,10 @@ Three more holes showed on paper, and each has a test in `DamageTest`:
 - RocksDB takes a cut log or manifest for a crash and opens with less. A mark in our log catches a lost end, and a
   chain of commit keys a lost middle.
 
+One hole did not show on paper. Flipping a bit at every offset of every file hung RocksDB 11.8.1 inside `open`, at full
+CPU, when a manifest record's type went from 1 to 5. The default test, at every 97th offset, had passed. `RocksLogs` now
+looks for such a record before RocksDB does.
+
 The applied index cannot run ahead of the data, since one write commits both; `KillTest` checks that under SIGKILL.
 
 ## What a sync costs

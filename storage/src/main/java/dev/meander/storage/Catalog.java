@@ -88,6 +88,7 @@ final class Catalog implements AutoCloseable {
         if (open != null) {
             return open;
         }
+        RocksLogs.check(dir);
         try {
             open = RocksDB.open(options, dir.toString());
         } catch (RocksDBException e) {

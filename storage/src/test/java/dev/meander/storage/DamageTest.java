@@ -18,7 +18,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever happens to the files, a disk gives back all that was acknowledged or says that it is damaged. */
 class DamageTest {
@@ -65,6 +68,27 @@ class DamageTest {
         }
         System.out.printf("%d kinds of damage detected, %d harmless%n", detected, harmless);
         assertThat(detected).isGreaterThan(harmless);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MANIFEST-.*", ".*[.]log"})
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aFlippedRecordTypeDoesNotHangRocksDb(String pattern) throws IOException {
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            driver.checkpoint(model.changes(3));
+            driver.checkpoint(model.changes(3));
+        }
+        Path file = files(dir.resolve("data/catalog")).stream()
+                .filter(candidate -> candidate.getFileName().toString().matches(pattern))
+                .findAny()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        int secondRecord = 7 + (bytes[4] & 0xFF) + 256 * bytes[5];
+        bytes[secondRecord + 6] ^= 4;
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL))
+                .isInstanceOf(DamagedDiskException.class)
+                .hasMessageContaining("impossible type");
     }
 
     @Test
