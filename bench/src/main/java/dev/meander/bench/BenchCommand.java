@@ -3,6 +3,7 @@ package dev.meander.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.meander.bench.Ceiling.Trial;
+import dev.meander.bench.peers.PeersCommand;
 import dev.meander.bench.placement.PlacementCommand;
 import dev.meander.bench.report.Figures;
 import dev.meander.bench.report.Result;
@@ -36,7 +37,14 @@ import picocli.CommandLine.Option;
         description = "Open-loop load through the Java client, with answers checked.",
         sortOptions = false,
         abbreviateSynopsis = true,
-        subcommands = {LoadCommand.class, MergeCommand.class, VerifyCommand.class, PlacementCommand.class})
+        subcommands = {
+            LoadCommand.class,
+            MergeCommand.class,
+            VerifyCommand.class,
+            StreamCommand.class,
+            PeersCommand.class,
+            PlacementCommand.class
+        })
 public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private ClientsOptions target = new ClientsOptions();

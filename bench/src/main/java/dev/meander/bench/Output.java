@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Where a command's figures and progress go. */
-final class Output {
+public final class Output {
     @Spec(Spec.Target.MIXEE)
     @SuppressWarnings("NullAway.Init") // Set by picocli.
     private CommandSpec command;
@@ -25,12 +25,12 @@ final class Output {
                 : 0;
     }
 
-    void progress(String line) {
+    public void progress(String line) {
         command.commandLine().getErr().println(line);
         command.commandLine().getErr().flush();
     }
 
-    void print(Map<String, Object> figures) {
+    public void print(Map<String, Object> figures) {
         Figures.print(figures, json, command.commandLine().getOut());
     }
 }

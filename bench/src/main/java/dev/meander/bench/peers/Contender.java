@@ -1,0 +1,42 @@
+package dev.meander.bench.peers;
+
+import dev.meander.geo.Position;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A running system that holds the data, and one way of talking to it. */
+interface Contender {
+    /** A circle of one layer; {@code limit} is 0, or asks for the nearest so many. */
+    record Ask(String layer, Position centre, double radiusMeters, int limit) {}
+
+    /** An item at a position: a row of an answer, or where a move takes it. */
+    record Spot(String id, double lat, double lon) {}
+
+    record Move(Spot to, byte[] value) {}
+
+    /** One thread's line to the system. Everything in a call is sent before any reply is awaited. */
+    interface Session extends AutoCloseable {
+        /** Receives every answer whole, and returns how many items they held. */
+        long count(List<Ask> asks) throws IOException, SQLException;
+
+        void find(Ask ask, Consumer<Spot> found) throws IOException, SQLException;
+
+        /** Returns once every move is durable. */
+        void move(List<Move> moves) throws IOException, SQLException;
+
+        @Override
+        void close() throws SQLException;
+    }
+
+    String name();
+
+    /** How far its idea of a position or a distance may be from the truth. */
+    double toleranceMeters();
+
+    /** Those whose CPU time counts as the server's. */
+    List<ProcessHandle> processes();
+
+    Session open() throws SQLException;
+}

@@ -1,0 +1,109 @@
+package dev.meander.bench.peers;
+
+import dev.meander.bench.world.Shard;
+import dev.meander.bench.world.Stock;
+import dev.meander.client.Answer;
+import dev.meander.client.AsyncClient;
+import dev.meander.client.Cursor;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.Outcome;
+import dev.meander.client.Search;
+import dev.meander.client.Write;
+import dev.meander.launch.LocalCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Three servers with their defaults, through the Java client. */
+final class Meander implements Contender {
+    final LocalCluster cluster;
+
+    private final List<MeanderClient> clients = new ArrayList<>();
+    private int opened;
+
+    Meander(Programs programs, Places places) throws IOException {
+        cluster = LocalCluster.create(programs.dir.resolve("meander"), 3, Map.of());
+        cluster.names().forEach(name -> cluster.prefix(name, programs.pin));
+        cluster.prefix(LocalCluster.GATEWAY, programs.pin);
+        programs.onClose(cluster::kill);
+        cluster.start();
+        while (clients.size() < Trial.PIPELINES) {
+            clients.add(cluster.connect());
+            programs.onClose(clients.getLast()::close);
+        }
+        new Stock(places.world, Shard.WHOLE, clients, _ -> {}).load();
+        for (String layer : List.of(Places.RARE, Places.PILE)) {
+            List<Write> puts = new ArrayList<>();
+            places.forEachExtra(layer, spot -> puts.add(put(layer, new Move(spot, places.world.value(0)))));
+            if (!clients.getFirst().batch(puts).stream().allMatch(Outcome::saved)) {
+                throw new IOException("could not load the layer " + layer);
+            }
+        }
+    }
+
+    @Override
+    public String name() {
+        return "meander";
+    }
+
+    @Override
+    public double toleranceMeters() {
+        return 0;
+    }
+
+    @Override
+    public List<ProcessHandle> processes() {
+        return processes(cluster.names().stream());
+    }
+
+    List<ProcessHandle> processes(Stream<String> names) {
+        return names.map(name -> cluster.process(name).orElseThrow()).toList();
+    }
+
+    @Override
+    public Session open() {
+        return new Line(clients.get(opened++ % clients.size()).async());
+    }
+
+    private static Write put(String layer, Move move) {
+        return Write.put(layer, move.to().id(), move.to().lat(), move.to().lon(), move.value());
+    }
+
+    private record Line(AsyncClient client) implements Session {
+        @Override
+        public long count(List<Ask> asks) {
+            return asks.stream().map(this::send).toList().stream()
+                    .mapToLong(answer -> answer.join().size())
+                    .sum();
+        }
+
+        @Override
+        public void find(Ask ask, Consumer<Spot> found) {
+            for (Cursor row = send(ask).join().cursor(); row.next(); ) {
+                found.accept(new Spot(row.id(), row.lat(), row.lon()));
+            }
+        }
+
+        @Override
+        public void move(List<Move> moves) {
+            moves.stream()
+                    .map(move -> client.write(put(Places.MAIN, move)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+
+        @Override
+        public void close() {}
+
+        private CompletableFuture<Answer> send(Ask ask) {
+            Search search = Search.circle(ask.centre().lat(), ask.centre().lon(), ask.radiusMeters())
+                    .layers(ask.layer())
+                    .withoutValues();
+            return client.search(ask.limit() > 0 ? search.nearest(ask.limit()) : search);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package dev.meander.bench.peers;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.meander.bench.Output;
+import dev.meander.bench.peers.Contender.Ask;
+import dev.meander.bench.peers.Trial.Timing;
+import dev.meander.bench.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "peers",
+        description = "Start Meander, Redis and PostGIS, and compare their CPU on the same data and queries.",
+        sortOptions = false)
+public final class PeersCommand implements Callable<Integer> {
+    private static final int QUERY_DEPTH = 32;
+    private static final int MOVE_DEPTH = 1000;
+    private static final int NEAREST = 20;
+    private static final int HTTP_RESULTS = 100;
+
+    enum Peer {
+        redis,
+        postgis,
+        none
+    }
+
+    private record Entry(Trial trial, Contender contender) {}
+
+    @Option(names = "--peers", split = ",", paramLabel = "PEER", description = "Or none. Default: redis,postgis.")
+    private List<Peer> peers = List.of(Peer.redis, Peer.postgis);
+
+    @Option(names = "--items", paramLabel = "N", description = "Default: 2000000.")
+    private long items = 2_000_000;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Of each trial in each round. Default: 3.")
+    private double seconds = 3;
+
+    @Option(names = "--rounds", paramLabel = "N", description = "Each system's best round counts. Default: 3.")
+    private int rounds = 3;
+
+    @Option(names = "--cores", paramLabel = "LIST", description = "Pin every server to these, as taskset -c does.")
+    private @Nullable String cores;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Where a scratch folder is made. Default: /var/tmp.")
+    private Path dir = Path.of("/var/tmp");
+
+    @Option(names = "--redis-server", paramLabel = "PROGRAM", description = "7.2 or later. Default: from PATH.")
+    private String redisServer = "redis-server";
+
+    @Option(names = "--postgres-bin", paramLabel = "DIR", description = "Default: /usr/lib/postgresql/15/bin.")
+    private Path postgresBin = Path.of("/usr/lib/postgresql/15/bin");
+
+    @Mixin
+    private Output output = new Output();
+
+    private final List<String> wrong = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        checkArgument(items >= 50_000 && items <= 20_000_000, "--items must be from 50000 to 20000000");
+        checkArgument(seconds >= 0.1 && seconds <= 600, "--duration must be from 0.1 to 600");
+        checkArgument(rounds >= 1 && rounds <= 100, "--rounds must be from 1 to 100");
+        Places places = new Places(items);
+        List<Map<String, Object>> rows = new ArrayList<>();
+        try (Programs programs =
+                new Programs(dir.toAbsolutePath(), cores == null ? List.of() : List.of("taskset", "-c", cores))) {
+            output.progress("Starting the servers, and loading %,d items into each".formatted(items));
+            List<Contender> all = new ArrayList<>();
+            if (peers.contains(Peer.redis)) {
+                all.add(new Redis(programs, redisServer, places));
+            }
+            if (peers.contains(Peer.postgis)) {
+                all.add(new Postgis(programs, postgresBin.toAbsolutePath(), places));
+            }
+            Meander meander = new Meander(programs, places);
+            all.addFirst(meander);
+            rows.addAll(measure(queries(places, meander, all), places));
+            // Last, because the queries are checked against the data as it was loaded.
+            rows.addAll(measure(moves(all), places));
+        }
+        Map<String, Object> figures = new LinkedHashMap<>();
+        figures.put("trials", rows);
+        figures.put("wrong", wrong.size());
+        figures.put("problems", wrong.stream().limit(10).toList());
+        output.print(figures);
+        return wrong.isEmpty() ? 0 : 1;
+    }
+
+    private static List<Entry> queries(Places places, Meander meander, List<Contender> all) {
+        List<Entry> entries = new ArrayList<>();
+        for (int results = 10; results <= 10_000; results *= 10) {
+            double radius = places.radiusFor(results);
+            Trial trial = new Trial(
+                    "circle-" + results,
+                    Trial.PIPELINES,
+                    Math.min(QUERY_DEPTH, 40_000 / results),
+                    random -> new Ask(Places.MAIN, places.centre(random), radius, 0));
+            all.forEach(contender -> entries.add(new Entry(trial, contender)));
+            if (results == HTTP_RESULTS) {
+                entries.add(new Entry(trial.singly(), new Http(meander)));
+            }
+        }
+        Trial nearest = nearest("nearest-1km", places, Places.MAIN, 1000);
+        all.forEach(contender -> entries.add(new Entry(nearest, contender)));
+        entries.add(new Entry(nearest("nearest-40km", places, Places.MAIN, 40_000), meander));
+        entries.add(new Entry(nearest("nearest-rare", places, Places.RARE, 40_000), meander));
+        Trial pile = new Trial(
+                "nearest-pile",
+                Trial.PIPELINES,
+                QUERY_DEPTH,
+                random -> new Ask(
+                        Places.PILE,
+                        World.offset(places.pile, random.nextDouble(-100, 100), random.nextDouble(-100, 100)),
+                        1000,
+                        NEAREST));
+        entries.add(new Entry(pile, meander));
+        return entries;
+    }
+
+    private static Trial nearest(String name, Places places, String layer, double radius) {
+        return new Trial(
+                name, Trial.PIPELINES, QUERY_DEPTH, random -> new Ask(layer, places.centre(random), radius, NEAREST));
+    }
+
+    private static List<Entry> moves(List<Contender> all) {
+        List<Entry> entries = new ArrayList<>();
+        for (Trial trial : List.of(
+                new Trial("move-pipelined", Trial.PIPELINES, MOVE_DEPTH, null),
+                new Trial("move-single", Trial.SINGLES, 1, null))) {
+            all.forEach(contender -> entries.add(new Entry(trial, contender)));
+        }
+        return entries;
+    }
+
+    /** The systems take turns, so that a slow minute of the machine does not fall on one of them. */
+    private List<Map<String, Object>> measure(List<Entry> entries, Places places) throws IOException, SQLException {
+        Map<Entry, Timing> best = new LinkedHashMap<>();
+        Duration duration = Duration.ofMillis(Math.round(seconds * 1000));
+        for (int round = 1; round <= rounds; round++) {
+            for (Entry entry : entries) {
+                Timing timing = entry.trial.run(entry.contender, places, round, duration, wrong);
+                output.progress("Round %d, %s, %s: %.1f us"
+                        .formatted(round, entry.trial.name(), entry.contender.name(), timing.serverMicros()));
+                best.merge(entry, timing, BinaryOperator.minBy(Comparator.comparingDouble(Timing::serverMicros)));
+            }
+        }
+        List<Map<String, Object>> rows = new ArrayList<>();
+        Map<String, Double> ours = new LinkedHashMap<>();
+        best.forEach((entry, timing) -> {
+            Map<String, Object> row = new LinkedHashMap<>();
+            row.put("trial", entry.trial.name());
+            row.put("system", entry.contender.name());
+            row.put("server_us", tenths(timing.serverMicros()));
+            row.put("client_us", tenths(timing.clientMicros()));
+            row.put("per_second", Math.round(timing.perSecond()));
+            row.put("items_mean", Math.round(timing.itemsMean()));
+            double first = ours.computeIfAbsent(entry.trial.name(), _ -> timing.serverMicros());
+            row.put("times_meander", tenths(timing.serverMicros() / first));
+            rows.add(row);
+        });
+        return rows;
+    }
+
+    private static double tenths(double value) {
+        return Math.round(value * 10) / 10.0;
+    }
+}

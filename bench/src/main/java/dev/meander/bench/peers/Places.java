@@ -1,0 +1,124 @@
+package dev.meander.bench.peers;
+
+import dev.meander.bench.peers.Contender.Ask;
+import dev.meander.bench.peers.Contender.Move;
+import dev.meander.bench.peers.Contender.Spot;
+import dev.meander.bench.world.Layers;
+import dev.meander.bench.world.World;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The data, and what brute force says about it. Redis has no layers, so the cities are of one layer. */
+final class Places {
+    static final String MAIN = Layers.BIKES;
+    static final String RARE = "rare";
+    static final String PILE = "pile";
+
+    private static final int ITEMS_PER_RARE = 2000;
+    private static final int ITEMS_PER_PILED = 10;
+    private static final double MOVE_METERS = 50;
+
+    final World world;
+    final Position pile;
+
+    Places(long items) {
+        world = new World(1, items, 0, new Layers(List.of(0, 0, 100, 0)));
+        pile = World.offset(world.centres().getFirst(), 60_000, 0);
+    }
+
+    Spot spot(long item) {
+        return spot(world.id(item), world.position(item));
+    }
+
+    /** To somewhere near where the item was loaded. */
+    Move move(long item, SplittableRandom random) {
+        double angle = random.nextDouble(2 * Math.PI);
+        Position to = World.offset(world.position(item), MOVE_METERS * Math.sin(angle), MOVE_METERS * Math.cos(angle));
+        return new Move(spot(world.id(item), to), world.value(item));
+    }
+
+    Position centre(SplittableRandom random) {
+        return world.position(random.nextLong(world.items()));
+    }
+
+    /** The items of {@link #RARE} or {@link #PILE}, which only Meander holds. */
+    void forEachExtra(String layer, Consumer<Spot> action) {
+        boolean rare = layer.equals(RARE);
+        for (long item = 0; item < world.items(); item += rare ? ITEMS_PER_RARE : ITEMS_PER_PILED) {
+            action.accept(rare ? spot(item) : spot(world.id(item), pile));
+        }
+    }
+
+    /** The radius at which a circle around an item holds this many on average. */
+    double radiusFor(int results) {
+        double radius = 10;
+        for (int round = 0; round < 5; round++) {
+            double trial = radius;
+            double mean = IntStream.range(0, 1000)
+                    .parallel()
+                    .map(i -> within(new Ask(MAIN, centre(new SplittableRandom(i)), trial, 0), 0)
+                            .size())
+                    .average()
+                    .orElseThrow();
+            radius *= Math.sqrt(results / mean);
+        }
+        return radius;
+    }
+
+    /** What is wrong with an answer about the data as loaded, if anything. Items near the rim may go either way. */
+    Optional<String> judge(Ask ask, List<Spot> answer, double tolerance) {
+        Map<String, Spot> truth = new HashMap<>();
+        within(ask, tolerance).forEach(spot -> truth.put(spot.id(), spot));
+        double rim = ask.radiusMeters();
+        if (ask.limit() > 0 && answer.size() >= ask.limit()) {
+            rim = meters(ask, answer.get(ask.limit() - 1));
+        }
+        for (Spot found : answer) {
+            Spot real = truth.remove(found.id());
+            if (real == null
+                    || meters(ask, real) > rim + 2 * tolerance
+                    || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
+                return Optional.of(found + " is misplaced, repeated or outside " + ask);
+            }
+        }
+        if (ask.limit() > 0 && answer.size() > ask.limit()) {
+            return Optional.of("too many items for " + ask);
+        }
+        double owed = rim - 2 * tolerance;
+        return truth.values().stream()
+                .filter(spot -> meters(ask, spot) < owed)
+                .findFirst()
+                .map(spot -> spot + " is missing from " + ask);
+    }
+
+    private List<Spot> within(Ask ask, double margin) {
+        List<Spot> inside = new ArrayList<>();
+        Consumer<Spot> test = spot -> {
+            if (meters(ask, spot) <= ask.radiusMeters() + margin) {
+                inside.add(spot);
+            }
+        };
+        if (ask.layer().equals(MAIN)) {
+            world.forEachAround(ask.centre(), ask.radiusMeters() + margin, item -> test.accept(spot(item)));
+        } else {
+            forEachExtra(ask.layer(), test);
+        }
+        return inside;
+    }
+
+    private static double meters(Ask ask, Spot spot) {
+        return Geo.distanceMeters(ask.centre().lat(), ask.centre().lon(), spot.lat(), spot.lon());
+    }
+
+    private static Spot spot(String id, Position position) {
+        return new Spot(id, position.lat(), position.lon());
+    }
+}

@@ -1,0 +1,186 @@
+package dev.meander.bench.peers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
+
+/**
+ * One PostgreSQL server with no replica: geography on the sphere, a table clustered on its GiST index and wholly in shared
+ * buffers, prepared statements with generic plans, and binary results.
+ */
+final class Postgis implements Contender {
+    private static final String SETTINGS = "shared_buffers=2GB work_mem=64MB maintenance_work_mem=1GB"
+            + " max_wal_size=16GB checkpoint_timeout=1h random_page_cost=1.1 jit=off autovacuum=off"
+            + " max_parallel_workers_per_gather=0 plan_cache_mode=force_generic_plan unix_socket_directories=";
+    private static final String WITHIN =
+            "SELECT id, ST_Y(g::geometry), ST_X(g::geometry) FROM items WHERE ST_DWithin(g, ?::geography, ?::float8, false)";
+
+    private final String password = UUID.randomUUID().toString();
+    private final int port;
+    private final Process server;
+
+    Postgis(Programs programs, Path bin, Places places) throws IOException, SQLException {
+        port = Programs.freePort();
+        Path home = Files.createDirectory(programs.dir.resolve("postgres"));
+        Path secret = Files.writeString(home.resolve("password"), password);
+        List<String> user = List.of();
+        // PostgreSQL refuses to run as root.
+        if (System.getProperty("user.name").equals("root")) {
+            user = List.of("setpriv", "--reuid", "postgres", "--regid", "postgres", "--init-groups");
+            Files.setOwner(
+                    home, home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
+        }
+        String data = home.resolve("data").toString();
+        List<String> init = new ArrayList<>(user);
+        init.addAll(List.of(bin + "/initdb", "-D", data, "--pwfile=" + secret));
+        init.addAll(List.of("-A", "scram-sha-256", "-U", "postgres", "-E", "UTF8", "--no-locale"));
+        Process initdb = programs.start("initdb", init);
+        programs.await("initdb", initdb, () -> initdb.exitValue() == 0);
+        Files.delete(secret);
+
+        List<String> command = new ArrayList<>(user);
+        command.addAll(List.of(bin + "/postgres", "-D", data, "-p", "" + port, "-h", "127.0.0.1"));
+        Splitter.on(' ').split(SETTINGS).forEach(setting -> command.add("--" + setting));
+        server = programs.start("postgres", command);
+        programs.await("postgres", server, () -> {
+            connect().close();
+            return true;
+        });
+        load(places);
+    }
+
+    private void load(Places places) throws IOException, SQLException {
+        try (Connection connection = connect();
+                Statement sql = connection.createStatement()) {
+            sql.execute("CREATE EXTENSION postgis; CREATE EXTENSION pg_prewarm;"
+                    + " CREATE TABLE items (id text NOT NULL, g geography(Point) NOT NULL, v bytea)");
+            try (Writer copy = new BufferedWriter(new OutputStreamWriter(
+                    new PGCopyOutputStream(connection.unwrap(PGConnection.class), "COPY items FROM STDIN"), UTF_8))) {
+                for (long item = 0; item < places.world.items(); item++) {
+                    Spot spot = places.spot(item);
+                    String value = HexFormat.of().formatHex(places.world.value(item));
+                    copy.write(spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t\\\\x" + value + "\n");
+                }
+            }
+            sql.execute("CREATE INDEX items_g ON items USING gist (g); CLUSTER items USING items_g;"
+                    + " ALTER TABLE items ADD PRIMARY KEY (id)");
+            sql.execute("VACUUM ANALYZE items");
+            sql.execute("CHECKPOINT");
+            sql.execute("SELECT pg_prewarm(oid) FROM pg_class WHERE relname LIKE 'items%'");
+        }
+    }
+
+    @Override
+    public String name() {
+        return "postgis";
+    }
+
+    @Override
+    public double toleranceMeters() {
+        return 0.001;
+    }
+
+    @Override
+    public List<ProcessHandle> processes() {
+        return Stream.concat(Stream.of(server.toHandle()), server.descendants()).toList();
+    }
+
+    @Override
+    public Session open() throws SQLException {
+        return new Line(connect());
+    }
+
+    private Connection connect() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port
+                        + "/postgres?prepareThreshold=1&stringtype=unspecified&sslmode=disable",
+                "postgres",
+                password);
+    }
+
+    private static String point(double lat, double lon) {
+        return "POINT(" + lon + " " + lat + ")";
+    }
+
+    /** The driver caches prepared statements by their text, and pipelines those that come in one string or batch. */
+    private record Line(Connection connection) implements Session {
+        @Override
+        public long count(List<Ask> asks) throws SQLException {
+            long items = 0;
+            try (PreparedStatement statement = execute(asks)) {
+                do {
+                    for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+                        items++;
+                    }
+                } while (statement.getMoreResults());
+            }
+            return items;
+        }
+
+        @Override
+        public void find(Ask ask, Consumer<Spot> found) throws SQLException {
+            try (PreparedStatement statement = execute(List.of(ask))) {
+                for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+                    found.accept(new Spot(rows.getString(1), rows.getDouble(2), rows.getDouble(3)));
+                }
+            }
+        }
+
+        @Override
+        public void move(List<Move> moves) throws SQLException {
+            try (PreparedStatement update =
+                    connection.prepareStatement("UPDATE items SET g = ?::geography WHERE id = ?")) {
+                for (Move move : moves) {
+                    update.setString(1, point(move.to().lat(), move.to().lon()));
+                    update.setString(2, move.to().id());
+                    update.addBatch();
+                }
+                update.executeBatch();
+            }
+        }
+
+        @Override
+        public void close() throws SQLException {
+            connection.close();
+        }
+
+        private PreparedStatement execute(List<Ask> asks) throws SQLException {
+            int limit = asks.getFirst().limit();
+            String one = limit == 0 ? WITHIN : WITHIN + " ORDER BY g <-> ?::geography LIMIT " + limit;
+            PreparedStatement statement =
+                    connection.prepareStatement(String.join(";", Collections.nCopies(asks.size(), one)));
+            int next = 1;
+            for (Ask ask : asks) {
+                String centre = point(ask.centre().lat(), ask.centre().lon());
+                statement.setString(next++, centre);
+                statement.setDouble(next++, ask.radiusMeters());
+                if (limit > 0) {
+                    statement.setString(next++, centre);
+                }
+            }
+            statement.execute();
+            return statement;
+        }
+    }
+}
