@@ -54,7 +54,7 @@ final class Leaders {
             return;
         }
         loads[leader.index] += weight(piece);
-        if (!piece.busy && piece.arrived() && !piece.pinned) {
+        if (!piece.busy && piece.arrived()) {
             led.get(leader.index).add(piece);
         }
     }

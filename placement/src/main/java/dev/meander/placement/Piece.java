@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Piece {
     /** One more than it takes to move every replica. Traffic that asks for more is not steady enough to follow. */
     private static final double RESTLESS_MOVES = 3.5;
+    /** A surge passes, so its searches should not drag the ground around it along with its pieces. */
+    private static final double SURGE_SEARCH_WEIGHT = 0.15;
+
+    private static final long NEW_MILLIS = 2000;
 
     final RangeState state;
     final Span span;
@@ -32,6 +36,8 @@ final class Piece {
     double calmWork;
 
     double surgeWork;
+    /** Microseconds of search a second that count for keeping it with its neighbours. */
+    double searches;
 
     /** Its place among the ranges of its kind. */
     int index;
@@ -71,7 +77,15 @@ final class Piece {
     void weigh(double calmLimit) {
         calmWork = Math.min(calmLimit, state.usual().work());
         surgeWork = Math.max(0, state.lasting().work() - calmLimit);
+        searches = state.usual().worth(calmWork).readMicros()
+                + SURGE_SEARCH_WEIGHT * state.lasting().worth(surgeWork).readMicros();
+        // The rates of the pieces of a split take a moment to come apart.
+        pinned |= surgeWork > 0 && isNew();
         traffic = state.usual().worth(calmWork).plus(state.lasting().worth(surgeWork));
+    }
+
+    boolean isNew() {
+        return state.ageMillis() < NEW_MILLIS;
     }
 
     double work() {

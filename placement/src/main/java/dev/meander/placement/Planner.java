@@ -134,6 +134,7 @@ public final class Planner {
             }
             // Moving it whole would only move the problem, and hold up the split.
             piece.pinned |= ways > 1;
+            changing |= piece.surgeWork > 0 && piece.isNew();
         });
     }
 

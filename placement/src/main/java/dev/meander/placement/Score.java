@@ -40,14 +40,13 @@ final class Score {
         calmTotal = sites.all.stream().mapToDouble(site -> site.calmWork).sum() / Policy.COPIES;
         surgeTotal = sites.all.stream().mapToDouble(site -> site.surgeWork).sum() / Policy.COPIES;
         // Searches are taken to follow the items, and up to half of them to follow the searches seen lately.
-        double reads = territories.pieces.stream()
-                .mapToDouble(piece -> piece.traffic.readMicros())
-                .sum();
+        double reads =
+                territories.pieces.stream().mapToDouble(piece -> piece.searches).sum();
         double seen = 0.5 * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
         double perSize = (1 - seen) / unit;
         double perMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
         searches = territories.pieces.stream()
-                .mapToDouble(piece -> piece.size * perSize + piece.traffic.readMicros() * perMicro)
+                .mapToDouble(piece -> piece.size * perSize + piece.searches * perMicro)
                 .toArray();
         copyPrice = COPY_PRICE / (ground ? unit : Math.max(1, unit * territories.stored()));
     }

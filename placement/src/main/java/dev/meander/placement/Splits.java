@@ -18,7 +18,6 @@ final class Splits {
     /** The work of one piece of a surge, in mean servers. */
     static final double SURGE_PART = 0.2;
 
-    private static final long LEAST_AGE_MILLIS = 2000;
     private static final int MAX_KEYS = 31;
     private static final int LEAST_COARSE_CUTS = 1024;
     /** Homes that a split by size left slightly wider than planned are not worth another. */
@@ -45,7 +44,7 @@ final class Splits {
     static int waysForSurge(Piece piece, Sites sites) {
         double surge = piece.surgeWork / sites.workUnit();
         boolean tooLarge = surge > 2 * SURGE_PART && piece.state.divisible() && sites.staying.size() > Policy.COPIES;
-        return tooLarge && piece.state.ageMillis() > LEAST_AGE_MILLIS ? (int) Math.ceil(surge / SURGE_PART) : 1;
+        return tooLarge && !piece.isNew() ? (int) Math.ceil(surge / SURGE_PART) : 1;
     }
 
     /** A home's share of all names. */
