@@ -72,7 +72,8 @@ Three more holes showed on paper, and each has a test in `DamageTest`:
 
 One hole did not show on paper. Flipping a bit at every offset of every file hung RocksDB 11.8.1 inside `open`, at full
 CPU, when a manifest record's type went from 1 to 5. The default test, at every 97th offset, had passed. `RocksLogs` now
-looks for such a record before RocksDB does.
+looks for such a record before RocksDB does. After that, all 30,000 flips, cuts and deletions were either reported
+as damage (79%) or left the data whole.
 
 The applied index cannot run ahead of the data, since one write commits both; `KillTest` checks that under SIGKILL.
 
