@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
 import dev.meander.bench.BenchCommand;
+import dev.meander.check.CheckCommand;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.json.Json;
@@ -47,7 +48,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ServerProcess.class,
             GatewayProcess.class,
             CredentialsCommand.class,
-            BenchCommand.class
+            BenchCommand.class,
+            CheckCommand.class
         })
 public final class Main {
     final Terminal terminal;

@@ -1,0 +1,126 @@
+package dev.meander.check.fault;
+
+import dev.meander.check.load.Tasks;
+import dev.meander.launch.LaunchException;
+import dev.meander.launch.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** The check's own cluster, behind proxies, and what can be done to its processes. */
+public final class Rig implements AutoCloseable {
+    /** Ranges so small and restless that a few thousand items keep them splitting, moving and merging. */
+    private static final Map<String, String> SETTINGS =
+            Map.of("range.max-items", "120", "range.hot-writes", "150", "merge.after-ms", "2000");
+
+    /** How far the proxies' ports are above the cluster's. */
+    private static final int PROXY_PORTS = 100;
+
+    public final LocalCluster cluster;
+    private final Switchboard switchboard = new Switchboard();
+    private final List<String> servers = new ArrayList<>();
+    private final Thread onExit;
+    private final int port;
+
+    public Rig(Path dir, int nodes, int port, Map<String, String> settings) {
+        Map<String, String> all = new HashMap<>(SETTINGS);
+        all.putAll(settings);
+        this.port = port;
+        cluster = LocalCluster.create(dir, nodes, port, all, false);
+        cluster.jvmFlags(List.of("-Xmx512m"));
+        onExit = new Thread(cluster::kill);
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    public void open() {
+        cluster.names().forEach(this::putBehindProxy);
+        cluster.start();
+    }
+
+    private void putBehindProxy(String server) {
+        int proxy = port == 0 ? 0 : port + PROXY_PORTS + cluster.names().indexOf(server);
+        cluster.advertise(server, switchboard.front(server, cluster.listenAddress(server), proxy));
+        servers.add(server);
+    }
+
+    /** Those in service. */
+    List<String> servers() {
+        return List.copyOf(servers);
+    }
+
+    List<String> zoneOf(String server) {
+        String zone = cluster.zone(server);
+        return servers.stream()
+                .filter(other -> cluster.zone(other).equals(zone))
+                .toList();
+    }
+
+    /** A new server joins, and then comes back at another address: its proxy's. */
+    String add() {
+        String server = cluster.add(1).getFirst();
+        cluster.stopNode(server);
+        putBehindProxy(server);
+        cluster.startNode(server);
+        return server;
+    }
+
+    void retire(String server) {
+        cluster.stopNode(server);
+        servers.remove(server);
+    }
+
+    void kill(List<String> victims) {
+        victims.forEach(server -> cluster.process(server).ifPresent(ProcessHandle::destroyForcibly));
+        victims.forEach(cluster::killNode);
+    }
+
+    void start(List<String> stopped) {
+        Tasks.atOnce(stopped, cluster::startNode);
+    }
+
+    void freeze(List<String> victims) {
+        signal("-STOP", victims);
+    }
+
+    void thaw(List<String> victims) {
+        signal("-CONT", victims);
+    }
+
+    private void signal(String signal, List<String> victims) {
+        // The shell's own kill is there even where no such program is installed.
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "sh", signal));
+        victims.forEach(server -> command.add(Long.toString(cluster.pid(server))));
+        try {
+            if (!victims.isEmpty()
+                    && new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
+                throw new LaunchException("could not send " + signal + " to " + victims);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Replaces any earlier cut. */
+    void cut(BiPredicate<String, String> blocks) {
+        Map<String, Long> pids = new HashMap<>();
+        servers.forEach(server -> pids.put(server, cluster.pid(server)));
+        switchboard.cut(pids, blocks);
+    }
+
+    void heal(boolean drop) {
+        switchboard.heal(drop);
+    }
+
+    @Override
+    public void close() {
+        try (switchboard) {
+            cluster.kill();
+            Runtime.getRuntime().removeShutdownHook(onExit);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package dev.meander.check.fault;
+
+import com.google.common.net.HostAndPort;
+import dev.meander.check.fault.Sockets.Ports;
+import dev.meander.check.load.Tasks;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A loopback proxy in front of each server. A cut holds back the bytes that flow one way between two servers, and the
+ * end of their connection too, so that neither is told. Clients are never cut off: they can still reach a server that
+ * has lost its peers, which is when it could give a stale answer.
+ */
+final class Switchboard implements AutoCloseable {
+    private static final String CLIENT = "";
+    private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+    private record Cut(Map<String, Long> pids, BiPredicate<String, String> blocks) {}
+
+    private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
+    private final Set<Line> lines = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Cut cut;
+
+    /** Gives the proxy's address. Port 0 takes any. */
+    String front(String server, String address, int port) {
+        try {
+            ServerSocket listener = new ServerSocket(port, 200, LOOPBACK);
+            listeners.add(listener);
+            int target = HostAndPort.fromString(address).getPort();
+            Thread.startVirtualThread(() -> accept(listener, server, target));
+            return LOOPBACK.getHostAddress() + ":" + listener.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot listen on port " + port, e);
+        }
+    }
+
+    /** From its return, nothing passes from one server to another if the test holds for them, in that order. */
+    void cut(Map<String, Long> pids, BiPredicate<String, String> blocks) {
+        List<Line> existing = List.copyOf(lines);
+        Map<Ports, String> owners = Sockets.of(pids);
+        existing.forEach(line -> line.identify(owners));
+        cut = new Cut(pids, blocks);
+    }
+
+    /** What was held back arrives late or, with {@code drop}, is lost with its connection. */
+    void heal(boolean drop) {
+        if (drop) {
+            lines.stream().filter(line -> line.held(true) || line.held(false)).forEach(Line::close);
+        }
+        cut = null;
+    }
+
+    private void accept(ServerSocket listener, String server, int target) {
+        try {
+            while (true) {
+                Line line = new Line(listener.accept(), server);
+                lines.add(line);
+                Thread.startVirtualThread(() -> line.run(target));
+            }
+        } catch (IOException e) {
+            if (!listener.isClosed()) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private final class Line {
+        private final Socket front;
+        private final String callee;
+        private volatile @Nullable Socket back;
+        private volatile @Nullable String caller;
+
+        Line(Socket front, String callee) {
+            this.front = front;
+            this.callee = callee;
+        }
+
+        void run(int target) {
+            try {
+                Socket server = new Socket(LOOPBACK, target);
+                back = server;
+                Thread.startVirtualThread(() -> pump(server, front, false));
+                pump(front, server, true);
+            } catch (IOException down) {
+                close();
+            }
+        }
+
+        private void pump(Socket from, Socket to, boolean inbound) {
+            byte[] buffer = new byte[16 << 10];
+            try {
+                to.setTcpNoDelay(true);
+                for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
+                    awaitPassage(inbound);
+                    to.getOutputStream().write(buffer, 0, count);
+                }
+            } catch (IOException ended) {
+                // Either end may go at any time.
+            }
+            awaitPassage(inbound);
+            close();
+        }
+
+        private void awaitPassage(boolean inbound) {
+            while (!front.isClosed() && held(inbound)) {
+                Tasks.sleep(Duration.ofMillis(20));
+            }
+        }
+
+        String identify(Map<Ports, String> owners) {
+            String known = caller;
+            if (known == null) {
+                known = owners.getOrDefault(new Ports(front.getPort(), front.getLocalPort()), CLIENT);
+                caller = known;
+            }
+            return known;
+        }
+
+        boolean held(boolean inbound) {
+            Cut now = cut;
+            if (now == null) {
+                return false;
+            }
+            String known = caller;
+            String other = known == null ? identify(Sockets.of(now.pids)) : known;
+            return !other.equals(CLIENT)
+                    && !other.equals(callee)
+                    && (inbound ? now.blocks.test(other, callee) : now.blocks.test(callee, other));
+        }
+
+        void close() {
+            lines.remove(this);
+            closeQuietly(front);
+            closeQuietly(back);
+        }
+    }
+
+    private static void closeQuietly(@Nullable Closeable socket) {
+        try {
+            if (socket != null) {
+                socket.close();
+            }
+        } catch (IOException gone) {
+            // It is closed either way.
+        }
+    }
+
+    @Override
+    public void close() {
+        listeners.forEach(Switchboard::closeQuietly);
+        lines.forEach(Line::close);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.meander.check.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One line of the record. Times are nanoseconds since the run began, on one monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+    /** An outcome is this, or an error code. */
+    String OK = "ok";
+
+    String CONFLICT = "conflict";
+    String UNAVAILABLE = "unavailable";
+    String UNKNOWN = "outcome_unknown";
+
+    enum Role {
+        LOAD,
+        /** Made during an outage, with a long timeout, to see what serves. */
+        PROBE,
+        /** Made after the last write, on a healed cluster. */
+        FINAL
+    }
+
+    /** What every call has. */
+    record Call(Role role, boolean http, long start, long end, String outcome, String message) {
+        public boolean ok() {
+            return outcome.equals(OK);
+        }
+
+        public boolean unknown() {
+            return outcome.equals(UNKNOWN);
+        }
+    }
+
+    /** The version is 0, and {@code existed} null, where the reply does not say. */
+    record Write(
+            Change change,
+            Call call,
+            long version,
+            @Nullable Boolean existed) implements Event {}
+
+    /** An item exactly as some answer showed it. Recorded once; answers then give its number. */
+    record Copy(int number, String item, Place place, String value, long version) implements Event {}
+
+    /** Whom a search says that it contacted. */
+    record Route(List<String> servers, List<Cells> covering, int chases) {}
+
+    /** {@code distanceError} is the most that any distance in the answer differed from {@link Place#metersTo}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Read(
+            Query query,
+            Call call,
+            int[] copies,
+            int pages,
+            double distanceError,
+            @Nullable Route route) implements Event {}
+
+    record Range(long id, String kind, Cells cells, List<String> replicas, List<String> learners) {}
+
+    /** One status. {@code current} is false if the control range did not answer. */
+    record Layout(long at, boolean current, List<Range> ranges, long splits, long merges, long moves) implements Event {
+        public List<Range> meeting(List<Cells> covering) {
+            return ranges.stream()
+                    .filter(range -> covering.stream().anyMatch(range.cells::meets))
+                    .toList();
+        }
+
+        /** Every server that has, or is getting, some of this ground. */
+        public Set<String> holders(List<Cells> covering) {
+            Set<String> servers = new TreeSet<>();
+            for (Range range : meeting(covering)) {
+                servers.addAll(range.replicas);
+                servers.addAll(range.learners);
+            }
+            return servers;
+        }
+    }
+
+    record Fault(String kind, String detail, long start, long end) implements Event {}
+
+    /** From start to end these servers could reach no other. The layouts are from just before and just after. */
+    record Outage(Promise promise, List<String> servers, long start, long end, Layout before, Layout after)
+            implements Event {
+        /** From this long after a majority is lost, its leases have run out and writes are refused. */
+        public static final Duration GRACE = Duration.ofSeconds(5);
+    }
+
+    /** Something that had to happen, such as a recovery, and whether it did. */
+    record Expectation(Promise promise, String what, boolean met, String detail, long at) implements Event {}
+}

@@ -1,0 +1,71 @@
+package dev.meander.check.history;
+
+import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Expectation;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes the record as JSON Lines, from any thread, and reads it back. */
+public final class Recorder implements AutoCloseable {
+    private static final JsonMapper JSON = new JsonMapper();
+
+    private final long origin = System.nanoTime();
+    private final BufferedWriter out;
+    private final Map<Copy, Integer> numbers = new ConcurrentHashMap<>();
+    private final AtomicInteger nextNumber = new AtomicInteger();
+
+    public Recorder(Path file) throws IOException {
+        out = Files.newBufferedWriter(file);
+    }
+
+    public static List<Event> read(Path file) throws IOException {
+        try (Stream<String> lines = Files.lines(file)) {
+            return lines.map(line -> JSON.readValue(line, Event.class)).toList();
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(
+                    file + " is not a whole record of a check: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    public long now() {
+        return System.nanoTime() - origin;
+    }
+
+    public void add(Event event) {
+        String line = JSON.writeValueAsString(event) + "\n";
+        try {
+            out.write(line);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public boolean expect(Promise promise, String what, boolean met, String detail) {
+        add(new Expectation(promise, what, met, detail, now()));
+        return met;
+    }
+
+    /** The number of this copy, which is recorded if it is new. */
+    public int number(String item, Place place, String value, long version) {
+        return numbers.computeIfAbsent(new Copy(0, item, place, value, version), _ -> {
+            int number = nextNumber.getAndIncrement();
+            add(new Copy(number, item, place, value, version));
+            return number;
+        });
+    }
+
+    @Override
+    public void close() throws IOException {
+        out.close();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.meander.check.judge;
+
+import dev.meander.check.history.Event;
+import dev.meander.check.history.Event.Expectation;
+import dev.meander.check.history.Event.Fault;
+import dev.meander.check.history.Event.Layout;
+import dev.meander.check.history.Event.Outage;
+import dev.meander.check.history.Event.Read;
+import dev.meander.check.history.Promise;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Gives a verdict for each promise, from the record alone. */
+public final class Judge {
+    private Judge() {}
+
+    public static Verdicts judge(List<Event> events) {
+        History history = new History(events);
+        Verdicts verdicts = new Verdicts();
+        new WriteRules(history, verdicts).judge();
+        AnswerRules answers = new AnswerRules(history, verdicts);
+        RouteRules routes = new RouteRules(history, verdicts);
+        for (Read read : history.all(Read.class)) {
+            answers.judge(read);
+            routes.judge(read);
+        }
+        answers.judgeFinalAgreement();
+        verdicts.count(Promise.WHOLE, "splits", growth(history, Layout::splits));
+        verdicts.count(Promise.WHOLE, "merges", growth(history, Layout::merges));
+        verdicts.count(Promise.WHOLE, "replica moves", growth(history, Layout::moves));
+        history.all(Outage.class).forEach(outage -> new OutageRules(history, verdicts, outage).judge());
+        history.all(Fault.class).forEach(fault -> verdicts.count(Promise.DURABLE, "faults: " + fault.kind(), 1));
+        for (Expectation expected : history.all(Expectation.class)) {
+            verdicts.count(expected.promise(), expected.what(), expected.met());
+            if (!expected.met()) {
+                verdicts.violated(
+                        expected.promise(), expected.at(), "not so: " + expected.what() + ": " + expected.detail());
+            }
+        }
+        return verdicts;
+    }
+
+    private static long growth(History history, ToLongFunction<Layout> total) {
+        long[] totals = history.layouts.values().stream()
+                .filter(Layout::current)
+                .mapToLong(total)
+                .toArray();
+        return totals.length == 0 ? 0 : totals[totals.length - 1] - totals[0];
+    }
+}

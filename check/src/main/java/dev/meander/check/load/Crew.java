@@ -1,0 +1,44 @@
+package dev.meander.check.load;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Threads that each repeat one step, with random pauses, until they are closed. */
+final class Crew implements AutoCloseable {
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<Future<?>> running = new ArrayList<>();
+    private final CountDownLatch stop = new CountDownLatch(1);
+    private final SplittableRandom seeds;
+
+    Crew(long seed) {
+        seeds = new SplittableRandom(seed);
+    }
+
+    void repeat(double perSecond, Consumer<RandomGenerator> step) {
+        RandomGenerator random = seeds.split();
+        running.add(threads.submit(() -> {
+            while (!Uninterruptibles.awaitUninterruptibly(
+                    stop, Duration.ofNanos((long) (random.nextDouble(0.1, 1.9) * 1e9 / perSecond)))) {
+                step.accept(random);
+            }
+        }));
+    }
+
+    /** Waits for the steps in progress, and throws what any step threw. */
+    @Override
+    public void close() {
+        stop.countDown();
+        threads.close();
+        running.forEach(Futures::getUnchecked);
+    }
+}

@@ -1,0 +1,24 @@
+package dev.meander.check.load;
+
+import dev.meander.check.history.Change;
+import dev.meander.check.history.Event.Route;
+import dev.meander.check.history.Place;
+import dev.meander.check.history.Query;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One way into the cluster. Calls block, and fail with a {@link dev.meander.client.MeanderException}. */
+interface Door extends AutoCloseable {
+    record Saved(long version, @Nullable Boolean existed) {}
+
+    record Row(String item, Place place, String value, long version, double distance) {}
+
+    record Rows(List<Row> rows, int pages, @Nullable Route route) {}
+
+    Saved write(Change change);
+
+    Rows read(Query query);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,104 @@
+package dev.meander.check.load;
+
+import dev.meander.check.history.Cells;
+import dev.meander.check.history.Event.Layout;
+import dev.meander.check.history.Event.Range;
+import dev.meander.check.history.Recorder;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.WireSpan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Records the cluster's status a few times a second. */
+public final class Watcher implements AutoCloseable {
+    private final Recorder recorder;
+    private final MeanderClient client;
+    private final Crew crew = new Crew(0);
+    private final Map<String, Long> ids = new ConcurrentHashMap<>();
+    private volatile String trouble = "";
+
+    /** Closes the client when it is closed. */
+    public Watcher(Recorder recorder, MeanderClient client) {
+        this.recorder = recorder;
+        this.client = client;
+        crew.repeat(4, _ -> look());
+    }
+
+    /** A new status from the control range, if it answers. */
+    private Optional<ClusterStatus> look() {
+        try {
+            ClusterStatus status = client.status();
+            recorder.add(layout(status));
+            trouble = status.getProblemsList().stream()
+                    .map(ClusterStatus.Problem::getWhat)
+                    .toList()
+                    .toString();
+            if (status.getCurrent()) {
+                status.getNodesList().forEach(node -> ids.put(node.getName(), node.getId()));
+            }
+            return Optional.of(status).filter(ClusterStatus::getCurrent);
+        } catch (MeanderException e) {
+            trouble = "no status: " + e.getMessage();
+            return Optional.empty();
+        }
+    }
+
+    /** Waits for a status in which every range serves. */
+    public Optional<Layout> awaitLayout() {
+        AtomicReference<Optional<ClusterStatus>> last = new AtomicReference<>(Optional.empty());
+        Tasks.eventually(() -> {
+            last.set(look().filter(ClusterStatus::getServing));
+            return last.get().isPresent();
+        });
+        return last.get().map(this::layout);
+    }
+
+    /** Whether these servers are up, and every range has all its replicas. */
+    public boolean isHealthy(List<String> servers) {
+        return look().filter(status -> status.getServing() && status.getProblemsCount() == 0)
+                .filter(status -> status.getNodesList().stream()
+                        .filter(node -> node.getState().equals("up"))
+                        .map(ClusterStatus.Node::getName)
+                        .toList()
+                        .containsAll(servers))
+                .isPresent();
+    }
+
+    /** By name. A server gets a new id when it starts again empty. */
+    public Map<String, Long> ids() {
+        return Map.copyOf(ids);
+    }
+
+    /** What the last status said was wrong. */
+    public String trouble() {
+        return trouble;
+    }
+
+    private Layout layout(ClusterStatus status) {
+        List<Range> ranges = status.getRangesList().stream().map(Watcher::range).toList();
+        return new Layout(
+                recorder.now(), status.getCurrent(), ranges, status.getSplits(), status.getMerges(), status.getMoves());
+    }
+
+    private static Range range(ClusterStatus.Range range) {
+        WireSpan span = range.getSpan();
+        return new Range(
+                range.getId(),
+                range.getKind(),
+                Cells.ofSpan(span.getStartCell(), span.getEndCell(), span.getEndHash()),
+                List.copyOf(range.getReplicasList()),
+                List.copyOf(range.getLearnersList()));
+    }
+
+    @Override
+    public void close() {
+        try (client) {
+            crew.close();
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.meander.check.load;
+
+import dev.meander.check.history.Place;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Where a run's items are, and what they are called.
+ *
+ * @param run in the names of its two layers, so that a run meets no items but its own
+ */
+public record World(String run) {
+    static final double TOWN_METERS = 3000;
+
+    static final List<Place> TOWNS = List.of(
+            new Place(52.52, 13.405),
+            new Place(-33.87, 151.21),
+            new Place(40.71, -74.01),
+            // The antimeridian, a pole, and a corner of the cube that the curve is drawn on.
+            new Place(-16.8, 180),
+            new Place(-90, 0),
+            new Place(35.264389682754654, 45));
+
+    static final Place STADIUM = new Place(52.5147, 13.39);
+
+    List<String> layers() {
+        return List.of(layer(0), layer(1));
+    }
+
+    private String layer(int number) {
+        return "check-" + run + "-" + number % 2;
+    }
+
+    String item(String kind, int number) {
+        return layer(number) + "/" + kind + number;
+    }
+
+    static Place town(int number) {
+        return TOWNS.get(number % TOWNS.size());
+    }
+
+    static Place inTown(int number, RandomGenerator random) {
+        return town(number).scatter(TOWN_METERS, random);
+    }
+
+    static Place inAnyTown(RandomGenerator random) {
+        return inTown(random.nextInt(TOWNS.size()), random);
+    }
+}
