@@ -14,6 +14,12 @@ A local cluster's processes outlive the command, so a pid in `cluster.json` may 
 process's start time from the boot time, which moves when the wall clock is set. Each process therefore carries a mark
 of its cluster and name as its first argument, and only a process with that mark is ever signalled.
 
+## Start-up and a rolling restart
+
+Four servers started together on a busy machine listened after 1.2 s and were ready after 1.5 s, and idled at 136 to
+144 MB with 27 threads. Restarting three of them in turn under 500 operations a second failed nothing; the slowest
+search took 23 ms and the slowest write 138 ms, against 2.5 s for a write after `kill -9`.
+
 ## The demo on two cores
 
 With both compilers, seven JVMs spent most of the demo compiling. On two cores of a busy machine:
