@@ -2,7 +2,7 @@ package dev.meander.sim;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,9 +14,9 @@ public final class Seeds {
     /** What a range of seeds came to. */
     public static final class Summary {
         public final List<Simulation.Result> failures = new ArrayList<>();
-        public final SortedMap<String, Long> totals = new TreeMap<>();
+        public final NavigableMap<String, Long> totals = new TreeMap<>();
         /** In how many runs each thing came up at all. */
-        public final SortedMap<String, Long> runs = new TreeMap<>();
+        public final NavigableMap<String, Long> runs = new TreeMap<>();
 
         private synchronized void add(Simulation.Result result, Consumer<Simulation.Result> onFailure) {
             result.counts().forEach((name, count) -> {

@@ -18,7 +18,7 @@ import dev.meander.sim.world.World;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: form a cluster, load it while faults and rebalancing go on, heal it, and check everything. */
@@ -29,7 +29,7 @@ public final class Simulation {
     public record Result(
             long seed,
             long fingerprint,
-            SortedMap<String, Long> counts,
+            NavigableMap<String, Long> counts,
             @Nullable Throwable failure) {}
 
     private final World world;

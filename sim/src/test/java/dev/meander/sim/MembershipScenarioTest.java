@@ -46,7 +46,7 @@ class MembershipScenarioTest {
     private final Calls operator = new Calls(operatorLoop, network.attach(operatorLoop));
 
     /** A server process and its folder. It is restarted when it gives its disk up, as the launcher does. */
-    private final class Process implements Node.Owner {
+    private final class Started implements Node.Owner {
         final SimDisk.Drive drive = new SimDisk.Drive();
         NodeConfig config;
         SimLoop loop;
@@ -55,7 +55,7 @@ class MembershipScenarioTest {
         String refusal = "";
         int rebuilds;
 
-        Process start(String name, String zone, String computer, List<String> seeds, boolean found) {
+        Started start(String name, String zone, String computer, List<String> seeds, boolean found) {
             String address = computer(computer).address();
             List<String> join =
                     seeds.stream().map(seed -> computer(seed).address()).toList();
@@ -63,7 +63,7 @@ class MembershipScenarioTest {
             return run(computer(computer));
         }
 
-        Process run(Computer computer) {
+        Started run(Computer computer) {
             loop = new SimLoop(computer);
             disk = new SimDisk(loop, drive);
             node = new Node(config, loop, network.attach(loop), disk, this);
@@ -96,9 +96,9 @@ class MembershipScenarioTest {
     }
 
     /** Servers n0, n1, ... on computers named by the prefix, in three zones. */
-    private List<Process> cluster(String prefix, int servers) {
-        List<Process> cluster = IntStream.range(0, servers)
-                .mapToObj(i -> new Process().start("n" + i, "z" + i % 3, prefix + i, seeds(prefix), i == 0))
+    private List<Started> cluster(String prefix, int servers) {
+        List<Started> cluster = IntStream.range(0, servers)
+                .mapToObj(i -> new Started().start("n" + i, "z" + i % 3, prefix + i, seeds(prefix), i == 0))
                 .toList();
         awaitSettled(cluster.getFirst(), servers);
         return cluster;
@@ -108,20 +108,20 @@ class MembershipScenarioTest {
         return List.of(prefix + 0, prefix + 1, prefix + 2);
     }
 
-    private Message ask(Process server, ControlRequest.Builder request) {
+    private Message ask(Started server, ControlRequest.Builder request) {
         List<Message> reply = new ArrayList<>();
         operator.call(server.config.listen(), Message.newBuilder().setControl(request), 10 * SECONDS, reply::add);
         await(() -> !reply.isEmpty());
         return reply.getFirst();
     }
 
-    private ClusterStatus status(Process server) {
+    private ClusterStatus status(Started server) {
         return ask(server, ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
                 .getControlReply()
                 .getStatus();
     }
 
-    private Message drain(Process server, String name, boolean cancel) {
+    private Message drain(Started server, String name, boolean cancel) {
         return ask(
                 server,
                 ControlRequest.newBuilder()
@@ -132,7 +132,7 @@ class MembershipScenarioTest {
         assertThat(world.runUntil(condition, 60 * SECONDS)).isTrue();
     }
 
-    private ClusterStatus awaitStatus(Process server, Predicate<ClusterStatus> wanted) {
+    private ClusterStatus awaitStatus(Started server, Predicate<ClusterStatus> wanted) {
         ClusterStatus status = status(server);
         for (int second = 0; second < 90 && !wanted.test(status); second++) {
             world.runFor(SECONDS);
@@ -142,7 +142,7 @@ class MembershipScenarioTest {
         return status;
     }
 
-    private ClusterStatus awaitSettled(Process server, int servers) {
+    private ClusterStatus awaitSettled(Started server, int servers) {
         return awaitStatus(
                 server,
                 status -> status.getSettled() && status.getProblemsCount() == 0 && status.getNodesCount() == servers);
@@ -150,9 +150,9 @@ class MembershipScenarioTest {
 
     @Test
     void aFolderOfAnotherClusterIsRefusedAndHarmsNeither() {
-        List<Process> ours = cluster("a", 3);
-        List<Process> theirs = cluster("b", 3);
-        Process stray = theirs.get(2);
+        List<Started> ours = cluster("a", 3);
+        List<Started> theirs = cluster("b", 3);
+        Started stray = theirs.get(2);
         stray.stop();
         ours.get(2).stop();
         stray.start("n2", "z2", "a2", seeds("a"), false);
@@ -165,9 +165,9 @@ class MembershipScenarioTest {
 
     @Test
     void aStrayAtTheOnlySeedAddressStopsNobody() {
-        List<Process> ours = cluster("a", 3);
-        ours.forEach(Process::stop);
-        new Process().start("n0", "z0", "a0", List.of(), true);
+        List<Started> ours = cluster("a", 3);
+        ours.forEach(Started::stop);
+        new Started().start("n0", "z0", "a0", List.of(), true);
         world.runFor(3 * SECONDS);
         ours.get(1).start("n1", "z1", "a1", List.of("a0"), false);
         world.runFor(10 * SECONDS);
@@ -178,8 +178,8 @@ class MembershipScenarioTest {
 
     @Test
     void aSecondServerOfOneNameIsRefused() {
-        List<Process> ours = cluster("a", 3);
-        Process twin = new Process().start("n1", "z1", "twin", seeds("a"), false);
+        List<Started> ours = cluster("a", 3);
+        Started twin = new Started().start("n1", "z1", "twin", seeds("a"), false);
         await(() -> !twin.refusal.isEmpty());
         assertThat(twin.refusal).contains("already named n1");
         assertThat(awaitSettled(ours.getFirst(), 3).getNodes(1).getAddress()).isEqualTo("a1:7000");
@@ -187,10 +187,10 @@ class MembershipScenarioTest {
 
     @Test
     void aReplacedServerThatComesBackDoesNotEvictItsSuccessor() {
-        List<Process> ours = cluster("a", 3);
-        Process old = ours.get(1);
+        List<Started> ours = cluster("a", 3);
+        Started old = ours.get(1);
         old.stop();
-        Process successor = new Process().start("n1", "z1", "spare", seeds("a"), false);
+        Started successor = new Started().start("n1", "z1", "spare", seeds("a"), false);
         awaitSettled(ours.getFirst(), 3);
         awaitStatus(ours.getFirst(), status -> status.getNodes(1).getAddress().equals("spare:7000"));
         old.run(computer("a1"));
@@ -202,8 +202,8 @@ class MembershipScenarioTest {
 
     @Test
     void aWholeClusterMovesToNewAddresses() {
-        List<Process> ours = cluster("a", 6);
-        ours.forEach(Process::stop);
+        List<Started> ours = cluster("a", 6);
+        ours.forEach(Started::stop);
         IntStream.range(0, 6).forEach(i -> ours.get(i).start("n" + i, "z" + i % 3, "b" + i, seeds("b"), false));
         assertThat(awaitSettled(ours.get(4), 6).getNodesList())
                 .allMatch(node -> node.getAddress().startsWith("b"));
@@ -211,18 +211,18 @@ class MembershipScenarioTest {
 
     @Test
     void theMapSpreadsAfterARestartWithoutTheControlRange() {
-        List<Process> ours = cluster("a", 12);
+        List<Started> ours = cluster("a", 12);
         ClusterStatus before = status(ours.getFirst());
         List<String> lost = before.getRangesList().getLast().getReplicasList().subList(0, 2);
-        ours.forEach(Process::stop);
-        List<Process> left = new ArrayList<>();
+        ours.forEach(Started::stop);
+        List<Started> left = new ArrayList<>();
         for (int i = 0; i < ours.size(); i++) {
             if (!lost.contains("n" + i)) {
                 left.add(ours.get(i).run(computer("a" + i)));
             }
         }
         world.runFor(10 * SECONDS);
-        for (Process server : left) {
+        for (Started server : left) {
             assertThat(server.node.host().map().routes(Span.ALL)).hasSize(before.getRangeCount());
         }
         ClusterStatus status = status(left.getLast());
@@ -233,7 +233,7 @@ class MembershipScenarioTest {
 
     @Test
     void aDeadServerIsNamedAndThenReplacedInTheControlRangeToo() {
-        List<Process> ours = cluster("a", 6);
+        List<Started> ours = cluster("a", 6);
         ours.getFirst().stop();
         awaitStatus(
                 ours.getLast(),
@@ -246,8 +246,8 @@ class MembershipScenarioTest {
 
     @Test
     void aDrainedServerLeavesOnceItIsSwitchedOff() {
-        List<Process> ours = cluster("a", 4);
-        Process asked = ours.getLast();
+        List<Started> ours = cluster("a", 4);
+        Started asked = ours.getLast();
         assertThat(drain(asked, "nobody", false).getFailure().getCode()).isEqualTo(Failure.Code.INVALID);
         drain(asked, "n0", false);
         awaitStatus(asked, status -> status.getNodes(0).getState().equals("drained"));
@@ -266,7 +266,7 @@ class MembershipScenarioTest {
 
     @Test
     void twoDrainsAtOnceCannotLeaveTooFewServers() {
-        List<Process> ours = cluster("a", 4);
+        List<Started> ours = cluster("a", 4);
         assertThat(drain(ours.getFirst(), "n3", false).hasFailure()).isFalse();
         assertThat(drain(ours.getFirst(), "n2", false).getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
     }
@@ -275,7 +275,7 @@ class MembershipScenarioTest {
     void aLayoutOfKeysThatAreNotGroundIsRefused() {
         LayoutRequest.Builder layout =
                 LayoutRequest.newBuilder().setItems(1_000_000).addSample(Wire.of(Span.HOMES.start()));
-        Process server = cluster("a", 3).getLast();
+        Started server = cluster("a", 3).getLast();
         assertThat(ask(server, ControlRequest.newBuilder().setLayout(layout))
                         .getFailure()
                         .getCode())

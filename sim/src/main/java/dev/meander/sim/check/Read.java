@@ -22,6 +22,8 @@ public record Read(Question question, String client, long begin, long end, List<
     }
 
     /**
+     * What was asked.
+     *
      * @param layers none means all
      * @param only the item of a get
      * @param limit the nearest N; 0 for everything

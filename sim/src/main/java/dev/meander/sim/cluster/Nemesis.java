@@ -292,7 +292,7 @@ public final class Nemesis {
                 .setDrain(DrainRequest.newBuilder().setName(victim.toString()))
                 .build();
         client.loop.execute(() -> {
-            var unused = client.client.control(request);
+            var _ = client.client.control(request);
         });
     }
 

@@ -61,7 +61,7 @@ public final class RoutingCheck {
     }
 
     private void held(Machine machine, RangeDescriptor range) {
-        lastHeld.computeIfAbsent(machine.computer, unused -> new HashMap<>()).put(Wire.span(range), world.now());
+        lastHeld.computeIfAbsent(machine.computer, _ -> new HashMap<>()).put(Wire.span(range), world.now());
     }
 
     private void sent(Computer to, Message message) {

@@ -186,7 +186,7 @@ public final class SimClient {
 
     /** Goes on in a task of its own, since a future would swallow a failed check. */
     private <T> void await(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable MeanderException> then) {
-        var unused = future.whenComplete((value, thrown) -> loop.at(world.now(), () -> {
+        var _ = future.whenComplete((value, thrown) -> loop.at(world.now(), () -> {
             Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
             if (cause != null && !(cause instanceof MeanderException)) {
                 throw new AssertionError("crash: a call of " + computer + " failed with " + cause, cause);

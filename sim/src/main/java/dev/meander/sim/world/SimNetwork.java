@@ -26,6 +26,8 @@ public final class SimNetwork {
     }
 
     /**
+     * The state of all links.
+     *
      * @param latency the usual one-way delay
      * @param hiccups the share of messages that hold up their link for up to 300 ms
      * @param mangling the share of messages between servers that are dropped, repeated or delivered late

@@ -2,8 +2,8 @@ package dev.meander.sim.world;
 
 import java.io.PrintStream;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
-import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -24,7 +24,7 @@ public final class World {
     }
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
-    private final SortedMap<String, Long> counts = new TreeMap<>();
+    private final NavigableMap<String, Long> counts = new TreeMap<>();
     private final SplittableRandom random;
     private final @Nullable PrintStream trace;
     private long now;
@@ -127,7 +127,7 @@ public final class World {
     }
 
     /** How often each fault, outcome and rare path came up. */
-    public SortedMap<String, Long> counts() {
+    public NavigableMap<String, Long> counts() {
         return counts;
     }
 
