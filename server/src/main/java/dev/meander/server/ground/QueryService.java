@@ -107,7 +107,7 @@ public final class QueryService {
             addNotes(request, searched, ground, nowNanos - windowNanos, reply);
             reply.setWindowMicros(windowNanos / 1000);
         }
-        if (!reply.getPageFull()) {
+        if (!reply.getPageFull() || request.getLimit() > 0) {
             ground.addHints(services.map(), searched, reply);
         }
         double micros =

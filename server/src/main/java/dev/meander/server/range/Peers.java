@@ -4,6 +4,7 @@ import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
 import dev.meander.protocol.Ids;
 import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
@@ -27,6 +28,9 @@ final class Peers {
         /** Since when Raft messages to it have gone unanswered, or 0. */
         long unansweredNanos;
 
+        /** When a Raft message last went to it. */
+        long sharedNanos = Long.MIN_VALUE / 2;
+
         boolean full;
         boolean stopping;
 
@@ -40,6 +44,7 @@ final class Peers {
     private final Map<Long, Peer> peers = new HashMap<>();
     private final List<Peer> waiting = new ArrayList<>();
     private boolean stopping;
+    private long tickNanos;
 
     Peers(Replicas replicas) {
         this.replicas = replicas;
@@ -61,6 +66,7 @@ final class Peers {
         long node = Ids.nodeOf(message.getTo());
         to(node).addRaft(message);
         Peer peer = peers.computeIfAbsent(node, Peer::new);
+        peer.sharedNanos = tickNanos;
         if (peer.unansweredNanos == 0) {
             peer.unansweredNanos = services.loop().nanos();
         }
@@ -128,8 +134,16 @@ final class Peers {
         waiting.clear();
     }
 
-    void tick(long nowNanos) {
+    /** Sends every server that shares a range a sign of life, and returns whether all of those are sending theirs. */
+    boolean tick(long nowNanos) {
+        tickNanos = nowNanos;
+        long silenceNanos = services.settings().nanos(Setting.TICK_MS) * 3 / 2;
+        boolean allHeard = true;
         for (Peer peer : peers.values()) {
+            if (nowNanos - peer.sharedNanos < 8 * silenceNanos) {
+                to(peer.node);
+                allHeard &= nowNanos - peer.heardNanos < silenceNanos;
+            }
             if (peer.unansweredNanos != 0 && nowNanos - peer.unansweredNanos > RECONNECT_NANOS) {
                 peer.unansweredNanos = 0;
                 String address = services.addressOf(peer.node);
@@ -139,6 +153,7 @@ final class Peers {
                 }
             }
         }
+        return allHeard;
     }
 
     private void transmit(Peer peer) {

@@ -66,12 +66,16 @@ public final class Replica implements Output {
     private boolean leaderless;
     private long announcedTerm;
     private long leaderLogBase;
+    private long tickedIndex;
 
     Standing standing;
     /** The newest generation that a checkpoint is known to hold. */
     long savedGeneration;
 
     long usedNanos;
+    /** It has a leader and a lease, and its log has stood still since its last tick. */
+    boolean idle;
+
     boolean awake;
     boolean unsaved;
 
@@ -268,12 +272,18 @@ public final class Replica implements Output {
             raft.compact(dropTo);
         }
         state.tidy(replicas.persistence.changes());
+        idle = tickedIndex == applied
+                && raft.leader() != 0
+                && Leadership.isSteady(descriptor)
+                && (kind != RangeKind.GROUND || reader.lease.remainingNanos(nowNanos) > leaseNanos() / 2);
+        tickedIndex = raft.lastIndex();
         wake();
     }
 
     /** Does all that the last inputs have made possible. */
     void advance() {
         long now = services.loop().nanos();
+        idle &= tickedIndex == raft.lastIndex() && raft.leader() != 0;
         followRole(now);
         applyCommitted(now);
         if (standing != Standing.ACTIVE) {

@@ -188,13 +188,20 @@ public final class Replicas {
         long now = services.loop().nanos();
         long leaseTicks =
                 services.settings().get(Setting.LEASE_MS) / services.settings().get(Setting.TICK_MS);
-        boolean renew = ticks++ % Math.max(1, leaseTicks / RENEWALS_PER_LEASE) == 0;
+        boolean renew = ticks++
+                        % Math.clamp(
+                                leaseTicks / RENEWALS_PER_LEASE,
+                                1,
+                                services.settings().get(Setting.ELECTION_TICKS) / 2)
+                == 0;
         witness.tick(now);
+        // An idle range needs a turn only to renew its leases, as long as the servers themselves are in touch.
+        boolean mayDoze = peers.tick(now) && !renew;
         for (Replica replica : List.copyOf(all())) {
             if (replica.standing == Standing.UNCONFIRMED && witness.confirms(replica)) {
                 activate(replica);
             }
-            if (replica.standing == Standing.ACTIVE) {
+            if (replica.standing == Standing.ACTIVE && !(mayDoze && replica.idle)) {
                 replica.tick(now, renew);
             }
             if (renew) {
@@ -205,7 +212,6 @@ public final class Replicas {
         snapshotReceiver.tick(now);
         residency.tick(now);
         persistence.tick(now);
-        peers.tick(now);
     }
 
     /** The first state of a new range. Its log starts above zero, so a later member can only begin from a snapshot. */
