@@ -40,7 +40,7 @@ import redis.clients.jedis.Jedis;
  */
 final class GatewayTimings {
     private static final int ITEMS = 1_000_000;
-    private static final int CONNECTIONS = Integer.getInteger("connections", 32);
+    private static final int CONNECTIONS = 32;
     private static final Duration RUN = Duration.ofSeconds(Long.getLong("seconds", 3));
     /** The items are spread evenly over this square, at the equator. */
     private static final double SIDE_METERS = 111_195;
@@ -201,7 +201,7 @@ final class GatewayTimings {
     private static Totals drive(Call call, int port) {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             return Stream.generate(() -> CompletableFuture.supplyAsync(() -> converse(call, port), threads))
-                    .limit(CONNECTIONS)
+                    .limit(call.items > 1000 ? CONNECTIONS / 8 : CONNECTIONS)
                     .toList()
                     .stream()
                     .map(CompletableFuture::join)

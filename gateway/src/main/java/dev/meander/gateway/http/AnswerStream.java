@@ -96,7 +96,8 @@ final class AnswerStream {
 
     private void sendPart() {
         if (!streaming) {
-            exchange.reserve(READ_AHEAD_BYTES + bytesOf(requireNonNull(page)));
+            long held = bytesOf(requireNonNull(page));
+exchange.reserve(restHasCome() ? held : held + READ_AHEAD_BYTES);
             streaming = true;
         }
         unsent = new byte[0];
@@ -109,7 +110,19 @@ final class AnswerStream {
         }
     }
 
-    /** A sorted answer is a single page of any size. */
+    /** Whether no items follow this page's. Looks ahead through pages that have none. */
+private boolean restHasCome() {
+    for (next = pages.next(); next.isDone(); next = pages.next()) {
+        Optional<Answer> following = next.join();
+        if (following.isEmpty() || following.get().size() > 0) {
+            return following.isEmpty();
+        }
+        page = following.get();
+    }
+    return false;
+}
+
+/** A sorted answer is a single page of any size. */
     private static long bytesOf(Answer page) {
         long bytes = 0;
         for (Cursor row = page.cursor(); row.next(); ) {

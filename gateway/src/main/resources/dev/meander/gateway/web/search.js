@@ -65,5 +65,5 @@ function autoRadius(map, centre) {
 }
 
 function valueOf(item) {
-  return item.value_base64 ? '(binary)' : (item.value ?? '').slice(0, 200);
+  return item.value_base64 ? '(binary)' : (item.value ?? '').slice(0, 60);
 }
