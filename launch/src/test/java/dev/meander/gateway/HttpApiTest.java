@@ -1,17 +1,16 @@
 package dev.meander.gateway;
 
-import java.time.Duration;
-import java.io.InputStream;
-import java.net.Socket;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Item;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -204,20 +203,22 @@ class HttpApiTest {
     }
 
     @Test
-void closingLetsARequestInProgressFinish() throws IOException {
-    Gateway gateway = rig.gateway(Duration.ofSeconds(10), 1 << 20);
-    String body = HERE.replace('\'', '"');
-    String put = "PUT " + Http.item("closing", "a") + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
-    try (Socket socket = Http.open(gateway.httpAddress().getPort(), put.repeat(20))) {
-        InputStream in = socket.getInputStream();
-        assertThat(in.read()).isEqualTo('H');
-        gateway.close();
-        assertThat(new String(in.readAllBytes(), UTF_8).split("version", -1)).hasSize(21);
+    void closingLetsARequestInProgressFinish() throws IOException {
+        Gateway gateway = rig.gateway(Duration.ofSeconds(10), 1 << 20);
+        String body = HERE.replace('\'', '"');
+        String put = "PUT " + Http.item("closing", "a") + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n"
+                + body;
+        try (Socket socket = Http.open(gateway.httpAddress().getPort(), put.repeat(20))) {
+            InputStream in = socket.getInputStream();
+            assertThat(in.read()).isEqualTo('H');
+            gateway.close();
+            assertThat(new String(in.readAllBytes(), UTF_8).split("version", -1))
+                    .hasSize(21);
+        }
     }
-}
 
-@Test
-void statusMetricsAndProbes() {
+    @Test
+    void statusMetricsAndProbes() {
         JsonNode status = http.get("/v1/status").ok();
         assertThat(status.get("nodes").findValuesAsString("name")).isEqualTo(rig.cluster.names());
         assertThat(status.get("ranges").findValuesAsString("kind")).containsOnly("ground", "home", "control");

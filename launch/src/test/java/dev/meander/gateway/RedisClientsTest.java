@@ -1,9 +1,5 @@
 package dev.meander.gateway;
 
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,14 +12,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.Jedis;
 import redis.clients.jedis.GeoCoordinate;
+import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.args.GeoUnit;
 
@@ -113,23 +112,23 @@ class RedisClientsTest {
     }
 
     @Test
-void largeCommandsKeepTheirPlaceInAPipeline() {
-    Map<String, GeoCoordinate> members = new LinkedHashMap<>();
-    IntStream.range(0, 5000).forEach(i -> members.put("m" + i, new GeoCoordinate(60 + i / 1e4, 60)));
-    try (Jedis jedis = jedis(RedisProtocol.RESP2)) {
-        var pipeline = jedis.pipelined();
-        pipeline.geoadd("large", members);
-        pipeline.zrem("large", "m4999");
-        pipeline.zcard("large");
-        pipeline.del("large");
-        pipeline.geoadd("large", 60, 60, "m0");
-        pipeline.zcard("large");
-        assertThat(pipeline.syncAndReturnAll()).containsExactly(5000L, 1L, 4999L, 1L, 1L, 1L);
+    void largeCommandsKeepTheirPlaceInAPipeline() {
+        Map<String, GeoCoordinate> members = new LinkedHashMap<>();
+        IntStream.range(0, 5000).forEach(i -> members.put("m" + i, new GeoCoordinate(60 + i / 1e4, 60)));
+        try (Jedis jedis = jedis(RedisProtocol.RESP2)) {
+            var pipeline = jedis.pipelined();
+            pipeline.geoadd("large", members);
+            pipeline.zrem("large", "m4999");
+            pipeline.zcard("large");
+            pipeline.del("large");
+            pipeline.geoadd("large", 60, 60, "m0");
+            pipeline.zcard("large");
+            assertThat(pipeline.syncAndReturnAll()).containsExactly(5000L, 1L, 4999L, 1L, 1L, 1L);
+        }
     }
-}
 
-@Test
-void aRefusedTransactionChangesNothing() throws IOException {
+    @Test
+    void aRefusedTransactionChangesNothing() throws IOException {
         assertThat(Http.raw(rig.respPort(), "MULTI\r\nGEOADD multi 1 2 a\r\nEXEC\r\nZCARD multi\r\n"))
                 .matches("-ERR .*no transactions.*\r\n-ERR not run.*\r\n-ERR .*\r\n:0\r\n");
     }

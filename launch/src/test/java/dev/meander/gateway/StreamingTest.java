@@ -19,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Answers far larger than the sockets' buffers. */
 class StreamingTest {
@@ -44,10 +45,14 @@ class StreamingTest {
     void aLargeAnswerIsWhole() throws IOException {
         assertThat(Set.copyOf(rig.http.get(NEAR).ids())).hasSize(ITEMS);
         assertThat(Set.copyOf(rig.http.get(NEAR + "&sort=distance").ids())).hasSize(ITEMS);
-        JsonNode medium = rig.http.get("/v1/near?lat=50.5&lon=50.5&radius_m=4000&layer=big&explain=true").ok();
-assertThat(medium.get("count").asInt()).as("more than one part, from one page").isBetween(100, 160);
-assertThat(medium.at("/explain/servers/0").asString()).isEqualTo("n1");
-String unchunked = Http.raw(rig.http.port(), "GET " + NEAR + " HTTP/1.0\r\n\r\n");
+        JsonNode medium = rig.http
+                .get("/v1/near?lat=50.5&lon=50.5&radius_m=4000&layer=big&explain=true")
+                .ok();
+        assertThat(medium.get("count").asInt())
+                .as("more than one part, from one page")
+                .isBetween(100, 160);
+        assertThat(medium.at("/explain/servers/0").asString()).isEqualTo("n1");
+        String unchunked = Http.raw(rig.http.port(), "GET " + NEAR + " HTTP/1.0\r\n\r\n");
         assertThat(Http.JSON
                         .readTree(unchunked.substring(unchunked.indexOf('{')))
                         .get("items"))

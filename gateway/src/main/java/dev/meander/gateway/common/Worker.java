@@ -10,12 +10,14 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
  * the loop, so a request never changes thread.
  *
  * @param scratch empty between uses, and never held across a wait
+ * @param commandWeight of the Redis commands running on all its connections
  */
 public record Worker(
         Executor loop,
@@ -24,9 +26,10 @@ public record Worker(
         Limits limits,
         Metrics metrics,
         Bytes scratch,
-        Set<Connection> connections) {
+        Set<Connection> connections,
+        AtomicInteger commandWeight) {
     public Worker(Executor loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
-        this(loop, client, security, limits, metrics, new Bytes(), new HashSet<>());
+        this(loop, client, security, limits, metrics, new Bytes(), new HashSet<>(), new AtomicInteger());
     }
 
     public CompletableFuture<ClusterStatus> status(boolean withRanges) {

@@ -97,7 +97,7 @@ final class AnswerStream {
     private void sendPart() {
         if (!streaming) {
             long held = bytesOf(requireNonNull(page));
-exchange.reserve(restHasCome() ? held : held + READ_AHEAD_BYTES);
+            exchange.reserve(restHasCome() ? held : held + READ_AHEAD_BYTES);
             streaming = true;
         }
         unsent = new byte[0];
@@ -111,18 +111,18 @@ exchange.reserve(restHasCome() ? held : held + READ_AHEAD_BYTES);
     }
 
     /** Whether no items follow this page's. Looks ahead through pages that have none. */
-private boolean restHasCome() {
-    for (next = pages.next(); next.isDone(); next = pages.next()) {
-        Optional<Answer> following = next.join();
-        if (following.isEmpty() || following.get().size() > 0) {
-            return following.isEmpty();
+    private boolean restHasCome() {
+        for (next = pages.next(); next.isDone(); next = pages.next()) {
+            Optional<Answer> following = next.join();
+            if (following.isEmpty() || following.get().size() > 0) {
+                return following.isEmpty();
+            }
+            page = following.get();
         }
-        page = following.get();
+        return false;
     }
-    return false;
-}
 
-/** A sorted answer is a single page of any size. */
+    /** A sorted answer is a single page of any size. */
     private static long bytesOf(Answer page) {
         long bytes = 0;
         for (Cursor row = page.cursor(); row.next(); ) {

@@ -1,7 +1,5 @@
 package dev.meander.gateway.resp;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import static dev.meander.gateway.common.Errors.invalid;
 
 import dev.meander.gateway.common.Errors;

@@ -100,7 +100,7 @@ public final class RespConnection extends Connection {
             return true;
         }
         int weight = command.isLocal() ? 0 : command.weight() + arguments.remaining();
-        if (weight > 0 && runningWeight > 0 && (command.kind() != runningKind || runningWeight + weight > MAX_WEIGHT)) {
+        if (weight > 0 && runningWeight > 0 && !fitsBesideTheRunning(command, weight)) {
             return false;
         }
         run(command, arguments, weight);
@@ -119,6 +119,13 @@ public final class RespConnection extends Connection {
 
     @Override
     protected void wake() {}
+
+    /** Many deep pipelines wait here for their turn, where on the servers they would be refused as overload. */
+    private boolean fitsBesideTheRunning(Command command, int weight) {
+        return command.kind() == runningKind
+                && runningWeight + weight <= MAX_WEIGHT
+                && worker.commandWeight().get() + weight <= 2 * MAX_WEIGHT;
+    }
 
     private Command find(Arguments arguments) {
         boolean refused = inTransaction;
@@ -145,6 +152,7 @@ public final class RespConnection extends Connection {
         Slot slot = newSlot();
         runningKind = weight > 0 ? command.kind() : runningKind;
         runningWeight += weight;
+        worker.commandWeight().addAndGet(weight);
         CompletableFuture<Reply> result;
         try {
             result = command.handler().apply(this, arguments);
@@ -156,6 +164,7 @@ public final class RespConnection extends Connection {
         result.handle((reply, thrown) -> {
                     MeanderException error = thrown == null ? null : Errors.of(thrown);
                     runningWeight -= weight;
+                    worker.commandWeight().addAndGet(-weight);
                     release(arguments.heldBytes);
                     worker.metrics().record("resp", arguments.name, error == null ? null : error.code(), startNanos);
                     fill(slot, version3, error == null ? reply : failure(error));

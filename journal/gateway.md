@@ -1,0 +1,99 @@
+# The gateway
+
+## One client on each thread
+
+A query with 100 results must cost less CPU through HTTP, gateway and servers together, than it costs Redis. An empty round trip
+already costs some 15 µs, and HTTP adds a second one, so there is no room for handing a request between threads. Each event loop
+has its own client and its own sockets to the servers. The price is that four loops batch a quarter as well as one would.
+
+## Encoding an answer
+
+Three ways, on the same answer of 100 items with 128-byte values (24 KB of JSON). All are in `EncoderComparison` at 77c2bee.
+
+| Way | µs |
+|---|---|
+| An object for each item, then Jackson's mapper | 44 |
+| Jackson's generator, straight from the rows | 34 |
+| Our own writer, with Jackson's double formatting | 22 |
+
+We kept the last, for items only; all other JSON is the generator's. It checks UTF-8 and escapes in one pass, eight bytes at a time.
+We expected a wider gap. In the gateway's profile the kernel's socket calls take 41%, doubles 16% and strings 6%.
+
+Distances are printed in full. Rounding them would be cheaper, but two items could then look tied and out of order, and an item on
+the rim could look outside it.
+
+## What calls cost
+
+`GatewayTimings` (in launch's tests): a million items spread evenly, 128-byte values, three servers, a gateway of four threads, 32
+closed-loop connections (4 for the largest calls), and Redis 8.8 on the same points. Redis returns ids and distances, no values.
+CPU µs for each call. **The 32-core machine was shared, at load averages of 30 to 125**, and each figure is one window of 2 to 6 s after
+as long a warm-up, so the small calls include some compiling. Only the comparisons within a run mean much.
+
+| Run | HTTP, 100 results: gateway + servers | Redis, same run |
+|---|---|---|
+| 8 connections | 159 + 91 = 250 | 261 |
+| 32 connections | 117 + 54 = 171 | 332 |
+| The same, with a page and its end encoded in one step | 104 + 43 = 147 | 242 |
+| Three more, at load averages of 53, 83 and 127 | 209, 241, 204 | 224, 279, 260 |
+
+| Call | Gateway | Servers | Redis |
+|---|---|---|---|
+| HTTP near: 10, without values | 56 | 33 | |
+| HTTP near: 1,000; sorted; without values | 542; 660; 379 | 177; 198; 141 | |
+| HTTP near: 100,000; sorted | 73,000; 125,000 | 22,000; 29,000 | |
+| HTTP box: 100; 1,000 | 117; 599 | 51; 188 | |
+| HTTP count: 100; 100,000 | 62; 19,000 | 47; 10,000 | |
+| HTTP nearest 20 | 92 | 45 | |
+| HTTP get; put; batch of 1,000 | 162; 186; 4,400 | 91; 630; 69,000 | |
+| HTTP status; metrics; health | 116; 346; 22 | 61; 144; 0 | |
+| GEOSEARCH radius: 10; 100; 1,000; 100,000 | 54; 79; 294; 53,000 | 33; 44; 142; 11,000 | 45; 242; 1,439; 253,000 |
+| GEOSEARCH box: 100; 1,000 | 71; 304 | 39; 136 | 224; 2,259 |
+| GEOSEARCH nearest 20 in 2 km | 58 | 32 | 1,424 |
+| GEOPOS; pipelined | 89; 42 | 65; 14 | 19; 2 |
+| GEOADD; pipelined | 304; 69 | 769; 161 | 37; 9 |
+| ZCARD of a million | 278,000 | 128,000 | 22 |
+
+What the timings changed:
+
+- BYBOX searched the circle around its box, and cost twice what a radius did for the same 1,000 members (1,422 µs against 698, in one
+  run). Searching a box made them equal (440 against 436).
+- 32 pipelines of 32 searches each were refused by the servers as overload. A thread now runs 64 pipelined searches at most, and
+  the rest wait in their sockets.
+
+What remains: ZCARD reads every id, because only the client can tell that a moving item was counted twice. A count for each layer in
+each home would make it cheap. GEOADD is a read and a conditional write; a write that keeps the value would save the read.
+
+## Slow callers
+
+Every connection charges what it holds to one allowance, and its first 16 KiB are never refused. With a 256 MB heap, 300 callers
+asked for 400,000 items and read nothing: 14 were served, 286 got 429, small searches took as long as before, and the stalled
+connections were closed after 75 s. At first every streamed answer was charged for the client's read-ahead, so a finished answer of
+250 KB took 4 MiB; now only an unfinished one is.
+
+A small search that shares its gateway thread and its only server with a stream is slower: p99 25 ms against 5.6 ms, over TLS on the
+shared machine. We have not separated the gateway's share from the server's. Smaller pages are the first thing to try.
+
+Redis clients often write a whole pipeline before they read, so the usual rule, to stop reading once the socket is full, would
+deadlock them. A Redis connection may leave 32 MiB unread.
+
+## Redis's geometry
+
+Redis's radius alone does not give Redis's distances, since Redis also snaps positions to a grid. We store the exact position and
+snap it on reading, search 0.35 m wider, and filter with Redis's formula. Storing the snapped position would have been simpler, but
+HTTP would then return a position that nobody wrote.
+
+The comparison with a real Redis first failed on the order of members at one distance. We guessed that Redis leaves them in the order
+of its set. That holds for some replies and not with COUNT, so the test now compares tied members as a set.
+
+The RESP decoder is our own, since Netty's has no RESP3 and no limit on a whole command.
+
+## Web pages in the operator's browser
+
+Requiring `Content-Type: application/json` is the usual guard against forged requests, but it breaks `curl -d`, and does nothing
+against DNS rebinding. The gateway looks instead at headers that a page cannot set: `Origin`, `Sec-Fetch-Site` and `Host`.
+
+## Drawing ranges
+
+A range is a stretch of curve, whose outline has dozens of cells and may cross a pole or the antimeridian. The page draws no
+outlines. It finds each pixel's place on the curve, once for a tile, and colours it by a search in the list of ranges. The status then
+needs only two keys for a range, and a covering is drawn by the same code. A test holds the page's curve to the server's.
