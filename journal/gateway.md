@@ -34,7 +34,7 @@ as long a warm-up, so the small calls include some compiling. Only the compariso
 | 8 connections | 159 + 91 = 250 | 261 |
 | 32 connections | 117 + 54 = 171 | 332 |
 | The same, with a page and its end encoded in one step | 104 + 43 = 147 | 242 |
-| Three more, at load averages of 53, 83 and 127 | 209, 241, 204 | 224, 279, 260 |
+| Four more, at load averages of 53, 83, 127 and 51 | 209, 241, 204, 183 | 224, 279, 260, 405 |
 
 | Call | Gateway | Servers | Redis |
 |---|---|---|---|
