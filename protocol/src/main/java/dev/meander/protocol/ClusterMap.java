@@ -83,7 +83,7 @@ public final class ClusterMap {
 
     public void learn(RangeHint hint) {
         Span span = Wire.span(hint.getRange());
-        if (span.isEmpty()) {
+        if (span.isEmpty() || isKnown(span, hint)) {
             return;
         }
         Key from = span.start();
@@ -136,6 +136,15 @@ public final class ClusterMap {
             }
         }
         return reply.build();
+    }
+
+    /** The usual case, since each change is heard from several peers. */
+    private boolean isKnown(Span span, RangeHint hint) {
+        Route known = routes.get(span.start());
+        return known != null
+                && known.span.equals(span)
+                && known.range().getGeneration() >= hint.getRange().getGeneration()
+                && (hint.getLeader() == 0 || (known.hint.getLeader() != 0 && known.hint.getTerm() >= hint.getTerm()));
     }
 
     private static RangeHint withLeaderOf(RangeHint source, RangeHint hint) {

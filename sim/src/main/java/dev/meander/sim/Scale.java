@@ -4,7 +4,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.meander.protocol.Wire;
+import dev.meander.geo.Key;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Name;
@@ -17,9 +17,9 @@ import dev.meander.sim.load.Town;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
-import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.StatusRequest;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -32,7 +32,6 @@ import java.util.stream.Stream;
 
 /** Takes a large cluster through its worst moments, and measures what each costs a server. */
 final class Scale {
-    private static final int RANGE_MAX_ITEMS = 8;
     private static final int ITEMS_PER_RANGE = 4;
     /** Each client holds the whole map, so only so many fit in one JVM at a time. */
     private static final int CLIENTS_AT_A_TIME = 100;
@@ -44,7 +43,8 @@ final class Scale {
     private final List<Town> towns;
 
     private Scale(int servers, PrintStream out) {
-        Settings settings = new Settings(Map.of(Setting.RANGE_MAX_ITEMS.key, Integer.toString(RANGE_MAX_ITEMS)));
+        // Nearly empty ranges stand in for full ones, so they must not merge.
+        Settings settings = new Settings(Map.of(Setting.MERGE_MS.key, Long.toString(Setting.MERGE_MS.max)));
         this.cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
         this.out = out;
         this.towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 10_000, 0))
@@ -62,18 +62,31 @@ final class Scale {
         out.println(Meter.Reading.HEADING);
         cluster.startServers(servers);
         SimClient client = cluster.addClient(options -> options);
-        phase("all join", () -> settled(client) && cluster.fullyReplicated());
+        phase("all join", () -> status(client).getSettled() && cluster.fullyReplicated());
 
         List<Edit> items = IntStream.range(0, ranges * ITEMS_PER_RANGE)
                 .mapToObj(i ->
                         Edit.put(new Name("shops", "s" + i), world.pick(towns).place()))
                 .toList();
-        layOut(client, items);
-        phase("layout", () -> settled(client));
+        List<Key> keys = items.stream()
+                .map(item -> item.name()
+                        .stored()
+                        .groundKey(requireNonNull(item.place()).cell()))
+                .sorted()
+                .toList();
+        PresetGround.stopAndWrite(
+                cluster,
+                Lists.partition(keys, ITEMS_PER_RANGE).stream()
+                        .map(List::getFirst)
+                        .toList());
+        world.forgetTheDead();
+        cluster.machines.forEach(Machine::start);
+        phase("all restart", () -> status(client).getServing());
+        phase("after the restart", 10);
         Lists.partition(items, 1000).forEach(batch -> client.write(batch, outcomes -> {}));
-        phase("import", () -> client.running() == 0 && settled(client));
-        long end = world.now() + 10 * SECONDS;
-        phase("idle", () -> world.now() >= end);
+        phase("import", () -> client.running() == 0);
+        phase("after the import", 10);
+        query(client);
 
         Meter meter = new Meter(cluster);
         for (int started = 0; started < clients; started += CLIENTS_AT_A_TIME) {
@@ -81,31 +94,17 @@ final class Scale {
         }
         report(meter.finish(clients + " clients start"));
 
-        cluster.machines.forEach(machine -> machine.stop(true));
-        world.forgetTheDead();
-        cluster.machines.forEach(Machine::start);
-        phase("all restart", () -> settled(client) && cluster.fullyReplicated());
-        query(client);
-
         List<Machine> zone = cluster.machines.stream()
                 .filter(machine ->
                         machine.zone().equals(cluster.machines.getFirst().zone()))
                 .toList();
         zone.forEach(machine -> machine.stop(true));
         world.forgetTheDead();
-        long outage = world.now() + 60 * SECONDS;
-        phase("a third die", () -> world.now() >= outage);
+        phase("a third die", 20);
         query(client);
         out.printf(
                 "%d of %d writes saved; the answers held all %d items that they owed%n",
                 world.counts().get("write.saved"), items.size(), cluster.history.check());
-    }
-
-    private void layOut(SimClient client, List<Edit> items) {
-        LayoutRequest.Builder layout = LayoutRequest.newBuilder().setItems(items.size());
-        items.forEach(item -> layout.addSample(Wire.of(
-                item.name().stored().groundKey(requireNonNull(item.place()).cell()))));
-        ask(client, ControlRequest.newBuilder().setLayout(layout));
     }
 
     private void startClients(int count) {
@@ -131,18 +130,20 @@ final class Scale {
         }
     }
 
-    private boolean settled(SimClient client) {
-        StatusRequest.Builder status = StatusRequest.newBuilder().setWithoutRanges(true);
-        return ask(client, ControlRequest.newBuilder().setStatus(status))
-                .getStatus()
-                .getSettled();
+    /** Empty if the request failed. */
+    private ClusterStatus status(SimClient client) {
+        CompletableFuture<ControlReply> reply = client.client.control(ControlRequest.newBuilder()
+                .setStatus(StatusRequest.newBuilder().setWithoutRanges(true))
+                .build());
+        cluster.await("the control range", 60, reply::isDone);
+        return reply.exceptionally(error -> ControlReply.getDefaultInstance())
+                .join()
+                .getStatus();
     }
 
-    /** The reply is empty if the request failed. */
-    private ControlReply ask(SimClient client, ControlRequest.Builder request) {
-        CompletableFuture<ControlReply> reply = client.client.control(request.build());
-        cluster.await("the control range", 60, reply::isDone);
-        return reply.exceptionally(error -> ControlReply.getDefaultInstance()).join();
+    private void phase(String name, long seconds) {
+        long end = world.now() + seconds * SECONDS;
+        phase(name, () -> world.now() >= end);
     }
 
     private void phase(String name, BooleanSupplier over) {

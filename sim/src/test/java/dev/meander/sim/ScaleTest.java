@@ -19,7 +19,7 @@ class ScaleTest {
 
     private static Meter.Reading idle(int servers) {
         return Scale.run(servers, 5 * servers, 10, new PrintStream(OutputStream.nullOutputStream())).stream()
-                .filter(reading -> reading.phase().equals("idle"))
+                .filter(reading -> reading.phase().equals("after the restart"))
                 .findAny()
                 .orElseThrow();
     }
