@@ -22,10 +22,12 @@ public record ClusterState(
         boolean steady,
         @Nullable Forecast forecast) {
 
-    /** @param up whether it reports and has confirmed its disk */
+    /** A server is up when it reports and has confirmed its disk. */
     public record ServerState(Server server, boolean up, boolean hasRoom, long silentMillis) {}
 
     /**
+     * A range and its traffic.
+     *
      * @param leader a node id, or 0 when no leader has reported lately
      * @param load as last reported
      * @param lasting the traffic that has kept up for the last few seconds

@@ -31,6 +31,9 @@ import java.util.function.Consumer;
 
 /** One spell as the leader of the control range. */
 final class Controller {
+    /** A newcomer that knew only the control range's servers would fetch its whole map from them. */
+    private static final int INTRODUCTIONS = 30;
+
     private static final int MAX_SAMPLE = 200_000;
     /** A status costs about this much a range, fifty times over, so polling takes a small part of the loop. */
     private static final long STATUS_REUSE_NANOS_PER_RANGE = 50_000;
@@ -86,7 +89,10 @@ final class Controller {
                 JoinReply.newBuilder().setCluster(host.cluster()).setServersUp(roster.up());
         Server listed = roster.get(server.getId());
         if (listed != null) {
-            reply.setEnrolled(true).setMap(ControlRoute.directions(host.map()).addServers(listed));
+            reply.setEnrolled(true)
+                    .setMap(ControlRoute.directions(host.map())
+                            .addServers(listed)
+                            .addAllServers(roster.some(INTRODUCTIONS)));
         } else if (!roster.admit(server)) {
             return failed(
                     Failure.Code.CONFLICT,

@@ -3,8 +3,8 @@ package dev.meander.server.cluster;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ final class Roster {
     }
 
     private final Host host;
-    private final Map<Long, Member> members = new LinkedHashMap<>();
+    private final Map<Long, Member> members = new HashMap<>();
+    private final List<Member> inOrder = new ArrayList<>();
     private final Map<String, Server> byName = new HashMap<>();
     private final Map<Long, Proposal> proposals = new HashMap<>();
     private final Map<String, Proposal> claims = new HashMap<>();
@@ -58,7 +59,11 @@ final class Roster {
         for (Server server : host.roster()) {
             Member member = members.get(server.getId());
             if (member == null || member.server.getRevision() != server.getRevision()) {
-                member = members.computeIfAbsent(server.getId(), id -> new Member(server, now));
+                if (member == null) {
+                    member = new Member(server, now);
+                    members.put(server.getId(), member);
+                    inOrder.add(member);
+                }
                 member.server = server;
                 changedNanos = now;
                 host.map().learn(server);
@@ -93,9 +98,18 @@ final class Roster {
         return byName.get(name);
     }
 
+    /** Chosen at random; may repeat. */
+    List<Server> some(int count) {
+        return host.loop()
+                .random()
+                .ints(Math.min(count, inOrder.size()), 0, inOrder.size())
+                .mapToObj(index -> inOrder.get(index).server)
+                .toList();
+    }
+
     /** Leaves out those that are only proposed as draining or gone too. */
     long activeBesides(Server server) {
-        return members.values().stream()
+        return inOrder.stream()
                 .map(member -> member.server)
                 .filter(other -> other.getId() != server.getId() && other.getState() == Server.State.ACTIVE)
                 .map(other -> proposals.get(other.getId()))
@@ -106,7 +120,7 @@ final class Roster {
     /** Every server that was ever listed, also those that are gone. */
     List<ServerState> states() {
         long now = host.loop().nanos();
-        return members.values().stream()
+        return inOrder.stream()
                 .map(member -> new ServerState(
                         member.server, isUp(member, now), !member.full, (now - member.heardNanos) / Timing.MILLI))
                 .toList();
