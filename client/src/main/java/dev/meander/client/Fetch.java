@@ -1,5 +1,7 @@
 package dev.meander.client;
 
+import static dev.meander.protocol.RequestLimits.MAX_PLACES;
+
 import dev.meander.client.routing.Replicas.Plan;
 import dev.meander.client.routing.Replicas.Routed;
 import dev.meander.client.routing.Replicas.Share;
@@ -19,7 +21,6 @@ import java.util.Map;
 
 /** Reads single keys of the ground, for as long as any is unsettled. */
 abstract class Fetch extends GroundRead<Fetch.Batch> {
-    private static final int MAX_PLACES = 1000;
     private static final int MAX_ASKS = 16;
     private static final int SMALL_PLACES = 16;
 

@@ -1,5 +1,7 @@
 package dev.meander.client;
 
+import static dev.meander.protocol.RequestLimits.MAX_LAYERS;
+
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
@@ -9,7 +11,6 @@ import java.util.List;
 
 /** What to look for. Immutable. Every method throws {@link MeanderException} on bad input. */
 public final class Search {
-    private static final int MAX_LAYERS = 256;
 
     final Area area;
     /** Distances are measured from this circle's centre. */

@@ -71,8 +71,12 @@ final class FrameReader {
             in.checkLastTagWas(0);
             return message;
         } catch (IOException e) {
-            throw new BadFrameException(Failure.Code.INVALID, "a frame holds no valid message: " + e.getMessage());
+            throw unreadable(e);
         }
+    }
+
+    static BadFrameException unreadable(IOException cause) {
+        return new BadFrameException(Failure.Code.INVALID, "a frame holds no valid message: " + cause.getMessage());
     }
 
     private boolean readHeader(ByteBuf in) throws BadFrameException {

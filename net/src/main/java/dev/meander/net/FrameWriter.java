@@ -1,6 +1,7 @@
 package dev.meander.net;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.meander.protocol.Link;
 import dev.meander.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,7 +17,7 @@ import java.util.zip.CRC32C;
 final class FrameWriter {
     static final int VERSION = 1;
     static final int HEADER_BYTES = 8;
-    static final int MAX_PAYLOAD_BYTES = (1 << 24) - 1;
+    static final int MAX_PAYLOAD_BYTES = Link.MAX_MESSAGE_BYTES;
 
     private final CRC32C crc = new CRC32C();
     private final Sink sink = new Sink();

@@ -101,7 +101,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
 
     @Override
     public Link connect(String address, Link.Handler handler) {
-        SocketLink link = new SocketLink(loop, security, handler, false);
+        SocketLink link = new SocketLink(loop, security, handler, null);
         execute(() -> {
             try {
                 InetSocketAddress named = Sockets.parse(address);
@@ -141,13 +141,21 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     /** May be called from any thread. */
     @Override
     public void listen(String address, Link.Handler handler) {
+        listen(address, handler, Occupancy.ofThisProcess());
+    }
+
+    void listen(String address, Link.Handler handler, Occupancy occupancy) {
         InetSocketAddress local = security.listenAddress(address);
         // Registering and binding apart completes at once on the loop, where waiting for bind() alone would deadlock.
         Channel listener = serverBootstrap()
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new SocketLink(loop, security, handler, true));
+                        if (occupancy.enter(channel)) {
+                            channel.pipeline().addLast(new SocketLink(loop, security, handler, occupancy));
+                        } else {
+                            Sockets.close(channel);
+                        }
                     }
                 })
                 .register()

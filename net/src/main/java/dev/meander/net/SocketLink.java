@@ -42,6 +42,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private final PassLoop loop;
     private final Security security;
     private final Handler handler;
+    private final @Nullable Occupancy listener;
     private final boolean accepted;
     private final FrameReader reader = new FrameReader();
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
@@ -52,11 +53,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private @Nullable Future<?> greetingTimer;
     private String lastFailure = "closed by the other end";
 
-    SocketLink(PassLoop loop, Security security, Handler handler, boolean accepted) {
+    /** {@code listener} is null for a link that this end dials. */
+    SocketLink(PassLoop loop, Security security, Handler handler, @Nullable Occupancy listener) {
         this.loop = loop;
         this.security = security;
         this.handler = handler;
-        this.accepted = accepted;
+        this.listener = listener;
+        this.accepted = listener != null;
     }
 
     static String describe(Throwable failure) {
@@ -188,6 +191,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
                     continue;
                 }
                 if (state == State.OPEN) {
+                    if (accepted) {
+                        PartCount.check(payload);
+                    }
                     deliver(FrameReader.parse(payload));
                 } else if (accepted) {
                     admit(new String(payload, UTF_8));
@@ -214,6 +220,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     private void admit(String token) throws BadFrameException {
         Access proved = security.admit(requireNonNull(channel), token);
+        boolean node = security.requiresToken() && proved == Access.PEER;
+        if (!node && !requireNonNull(listener).hasRoomForClients()) {
+            throw new BadFrameException(Failure.Code.OVERLOADED, listener.refusal());
+        }
         write(Message.getDefaultInstance());
         open(proved);
     }

@@ -8,15 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.meander.protocol.Link;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -224,6 +229,45 @@ class NettyRuntimeTest {
         for (int i = 0; i < 3; i++) {
             assertThat(next(server.uncaught)).hasMessage("broken");
         }
+    }
+
+    @Test
+    void aRequestThatWouldBalloonIsRefusedUndecoded() throws Exception {
+        int port = server.listen();
+        byte[] manyWrites = emptyWrites(PartCount.MAX_PARTS + 1).toByteArray();
+        byte[] manyUnknownFields = HexFormat.of().parseHex("f80100".repeat(PartCount.MAX_PARTS + 1));
+        assertThat(refusal(port, GREETING, Samples.frame(manyWrites))).contains("at most 250000 parts");
+        assertThat(refusal(port, GREETING, Samples.frame(manyUnknownFields))).contains("at most 250000 parts");
+
+        Link link = client.open(port);
+        client.run(() -> link.send(emptyWrites(PartCount.MAX_PARTS - 1)));
+        assertThat(next(server.received).getWrite().getWritesCount()).isEqualTo(PartCount.MAX_PARTS - 1);
+    }
+
+    @Test
+    void connectionsPastTheLimitAreRefusedUntilOneCloses() throws Exception {
+        int port = Probe.freePort();
+        server.run(() -> server.runtime.listen("127.0.0.1:" + port, server, new Occupancy(2)));
+        Link first = client.open(port);
+        client.open(port);
+        client.dial(port);
+        assertThat(next(client.closed)).isEqualTo("overloaded: the server takes at most 2 connections");
+
+        client.run(first::close);
+        Link admitted = null;
+        while (admitted == null) {
+            client.dial(port);
+            admitted = client.opened.poll(1500, TimeUnit.MILLISECONDS);
+        }
+        assertThat(client.ask(admitted::writable)).isTrue();
+    }
+
+    private static Message emptyWrites(int count) {
+        return Message.newBuilder()
+                .setCall(1)
+                .setWrite(
+                        WriteRequest.newBuilder().addAllWrites(Collections.nCopies(count, Write.getDefaultInstance())))
+                .build();
     }
 
     /** The message of the last frame that the server sends before it closes. */

@@ -4,6 +4,9 @@ import dev.meander.wire.Message;
 
 /** One connection. Messages arrive in order and once, until it closes. Used only on its loop. */
 public interface Link {
+    /** Sending a larger message closes the link. */
+    int MAX_MESSAGE_BYTES = (1 << 24) - 1;
+
     /** What the other end has proved that it may do; each includes those before it. */
     enum Access {
         READ,

@@ -266,8 +266,9 @@ public final class Raft {
         return log.bytes(log.base(), log.last());
     }
 
-    public long uncommittedBytes() {
-        return log.bytes(log.commit(), log.last());
+    /** The size of the committed entries after an applied index. */
+    public long committedBytesAfter(long index) {
+        return log.bytes(index, log.commit());
     }
 
     /** The last index that this leader knows to be on a replica's disk. */

@@ -7,6 +7,7 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
@@ -167,6 +168,11 @@ public final class Node {
     }
 
     private void dispatch(Message message, Caller reply) {
+        String excess = RequestLimits.excess(message);
+        if (excess != null) {
+            reply.accept(Wire.failed(Failure.Code.TOO_LARGE, excess));
+            return;
+        }
         switch (message.getBodyCase()) {
             case QUERY -> queries.query(message.getQuery(), reply);
             case FETCH -> queries.fetch(message.getFetch(), reply);

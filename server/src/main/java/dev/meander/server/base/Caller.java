@@ -1,6 +1,8 @@
 package dev.meander.server.base;
 
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.function.Consumer;
 
@@ -8,6 +10,13 @@ import java.util.function.Consumer;
 public record Caller(Link link, long call, long cluster, VersionClock clock) implements Consumer<Message.Builder> {
     @Override
     public void accept(Message.Builder reply) {
-        link.send(reply.setCall(call).setCluster(cluster).setClock(clock.now()).build());
+        Message message =
+                reply.setCall(call).setCluster(cluster).setClock(clock.now()).build();
+        if (message.getSerializedSize() <= Link.MAX_MESSAGE_BYTES) {
+            link.send(message);
+        } else {
+            // A query's notes have no bound. Sending them would close the link, and fail every other call on it.
+            accept(Wire.failed(Failure.Code.TOO_LARGE, "the reply would be over 16 MiB; ask for a smaller area"));
+        }
     }
 }

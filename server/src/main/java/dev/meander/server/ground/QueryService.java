@@ -1,5 +1,6 @@
 package dev.meander.server.ground;
 
+import static dev.meander.index.Searcher.MAX_LIMIT;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
@@ -37,7 +38,6 @@ public final class QueryService {
     /** A search that took longer was paused, and its range is no hotter for that. */
     private static final double MAX_SEARCH_MICROS = 2000;
 
-    private static final int MAX_LIMIT = 10_000;
     private static final int MAX_FETCH_BYTES = 1 << 20;
     /** The share of the retention that a window may use; the rest covers the difference between clocks' rates. */
     private static final double USABLE_RETENTION = 0.9;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Says where items are, from a home's leader that has confirmed its lead since the request came. */
 public final class LocateService {
     private static final int PAGE_ITEMS = 2000;
+    private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
     private final Replicas replicas;
     private final QueryQueue queue;
@@ -79,7 +80,11 @@ public final class LocateService {
             return;
         }
         Change pending = state.arrived(name);
-        if (pending == null) {
+        if (pending == null
+                || reply.getArrivingList().stream()
+                                .mapToInt(WireItem::getSerializedSize)
+                                .sum()
+                        > MAX_ARRIVING_BYTES) {
             reply.addPlaces(Place.newBuilder()
                     .setName(UnsafeByteOperations.unsafeWrap(name))
                     .setCell(row.cell())

@@ -21,6 +21,7 @@ import dev.meander.wire.Write;
 import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,8 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
     private static final long MAX_PENDING_BYTES = 64 << 20;
-    /** A stamp moves the version clock, so one from the far future could use up the versions. */
-    private static final long MAX_STAMP_LEAD_MICROS = 100L * 365 * 24 * 3600 * 1_000_000;
+    /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
+    private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 4096;
+    // Stamps and folded puts move the version clock, so they could use up the versions. Up to the year 2200 a stamp
+    // may be any way ahead, since this server's own clock may be the wrong one.
+    private static final long LAST_FREE_STAMP_MICROS =
+            Instant.parse("2200-01-01T00:00:00Z").toEpochMilli() * 1000;
+    private static final long MAX_STAMP_LEAD_MICROS = 60_000_000;
+    private static final int MAX_FOLDED = 1 << 24;
 
     private final Services services;
     private final Replicas replicas;
@@ -70,7 +77,7 @@ public final class WriteService {
                 continue;
             }
             int position = i;
-            int bytes = write.getValue().size();
+            int bytes = write.getSerializedSize();
             pending++;
             pendingBytes += bytes;
             leader.submit(new HomeLeader.Request(name, write, result -> {
@@ -121,11 +128,16 @@ public final class WriteService {
         if (!ItemName.isWellFormed(write.getName())) {
             return Wire.failure(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512");
         }
-        if (write.getValue().size() > ItemName.MAX_VALUE_BYTES) {
+        if (write.getValue().size() > ItemName.MAX_VALUE_BYTES || write.getSerializedSize() > MAX_WRITE_BYTES) {
             return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");
         }
-        if (write.getClient() == 0 || write.getStamp() > services.clock().now() + MAX_STAMP_LEAD_MICROS) {
+        if (write.getClient() == 0
+                || (write.getStamp() > LAST_FREE_STAMP_MICROS
+                        && write.getStamp() > services.clock().now() + MAX_STAMP_LEAD_MICROS)) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id, and a stamp near the server's clock");
+        }
+        if (Integer.toUnsignedLong(write.getFolded()) > MAX_FOLDED) {
+            return Wire.failure(Failure.Code.INVALID, "a write stands for at most " + MAX_FOLDED + " earlier puts");
         }
         try {
             Geo.checkPosition(write.getLat(), write.getLon());

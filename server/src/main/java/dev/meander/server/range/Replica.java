@@ -35,6 +35,7 @@ public final class Replica implements Output {
     private static final long NO_MAJORITY_NANOS = 3_000_000_000L;
 
     private static final long APPLY_BYTES_PER_TURN = 256 << 10;
+    private static final long MAX_BEHIND_BYTES = 4 << 20;
 
     /** Why a replica takes no part in its group. */
     enum Standing {
@@ -66,6 +67,9 @@ public final class Replica implements Output {
     private boolean leaderless;
     private long announcedTerm;
     private long leaderLogBase;
+    /** A synced write of entries that Raft has yet to be told of, or 0. */
+    private long withheldToken;
+
     private long tickedIndex;
 
     Standing standing;
@@ -289,6 +293,11 @@ public final class Replica implements Output {
         if (standing != Standing.ACTIVE) {
             return;
         }
+        if (withheldToken != 0 && !isBehind()) {
+            raft.persisted(withheldToken);
+            withheldToken = 0;
+            wake();
+        }
         if (leadership == null && raft.isLeader() && applied >= raft.termStart()) {
             leadership = new Leadership(this, electedNanos);
         }
@@ -423,9 +432,21 @@ public final class Replica implements Output {
 
     @Override
     public void persist(RaftState change, long token) {
+        boolean hasEntries = change.getEntriesCount() > 0;
         replicas.persistence.log(this, change, () -> {
-            raft.persisted(token);
+            if (hasEntries && isBehind()) {
+                withheldToken = token;
+            } else {
+                raft.persisted(token);
+            }
             wake();
         });
+    }
+
+    /** A follower that is far behind in applying acknowledges nothing, so its leader's window bounds its log. */
+    private boolean isBehind() {
+        return !raft.isLeader()
+                && applied < raft.commit()
+                && (replicas.persistence.isBacklogged() || raft.committedBytesAfter(applied) > MAX_BEHIND_BYTES);
     }
 }

@@ -10,12 +10,14 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica.Standing;
 import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.SnapshotChunk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ final class SnapshotReceiver {
     private static final class Transfer {
         final long range;
         final Changes rows = new Changes();
+        final List<Change> pending = new ArrayList<>();
         int next = 1;
         long heardNanos;
 
@@ -80,9 +83,12 @@ final class SnapshotReceiver {
             reply.accept(
                     Message.newBuilder().setFailure(hints.toBuilder().setMessage(refusal == null ? "busy" : refusal)));
         } else if (chunk.hasRecord()) {
-            install(chunk.getRecord(), transfer.rows, accept);
+            ReplicaRecord.Builder record = chunk.getRecord().toBuilder();
+            record.getMetaBuilder().addAllPending(transfer.pending);
+            install(record.build(), transfer.rows, accept);
         } else {
             SnapshotRows.unpack(chunk.getRows(), transfer.rows);
+            transfer.pending.addAll(chunk.getPendingList());
             transfer.heardNanos = services.loop().nanos();
             transfers.put(chunk.getTransfer(), transfer);
             accept.run();

@@ -5,18 +5,23 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
+import dev.meander.wire.SnapshotChunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A range's rows packed into the pieces of a snapshot. Each is a key, two lengths, a name and a value. */
+/** A range's rows and pending changes, in the pieces of a snapshot. A row is a key, two lengths, a name and a value. */
 final class SnapshotRows implements Disk.RowReader {
     private static final int HEADER_BYTES = 24;
 
     private final int chunkBytes;
     private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
+    private final ArrayDeque<Change> pending;
 
-    SnapshotRows(int chunkBytes) {
+    SnapshotRows(int chunkBytes, List<Change> pending) {
+        this.pending = new ArrayDeque<>(pending);
         this.chunkBytes = chunkBytes;
     }
 
@@ -37,9 +42,18 @@ final class SnapshotRows implements Disk.RowReader {
 
     /** Null after the last. */
     @Nullable
-    ByteString nextChunk() {
-        ByteBuffer chunk = chunks.poll();
-        return chunk == null ? null : UnsafeByteOperations.unsafeWrap(chunk.flip());
+    SnapshotChunk nextChunk() {
+        if (!chunks.isEmpty()) {
+            return SnapshotChunk.newBuilder()
+                    .setRows(UnsafeByteOperations.unsafeWrap(chunks.remove().flip()))
+                    .build();
+        }
+        SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder();
+        for (int bytes = 0; bytes < chunkBytes && !pending.isEmpty(); ) {
+            bytes += pending.element().getSerializedSize();
+            chunk.addPending(pending.remove());
+        }
+        return chunk.getPendingCount() == 0 ? null : chunk.build();
     }
 
     static void unpack(ByteString chunk, Changes changes) {

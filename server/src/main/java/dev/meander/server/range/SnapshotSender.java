@@ -2,13 +2,13 @@ package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.SNAPSHOTS_SENT;
 
-import com.google.protobuf.ByteString;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.Message;
 import dev.meander.wire.RaftState;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.SnapshotChunk;
 import java.util.HashSet;
@@ -89,29 +89,28 @@ final class SnapshotSender {
                 end();
                 return;
             }
-            ReplicaRecord record = header().setMeta(replica.state().meta()).build();
+            RangeMeta meta = replica.state().meta();
+            ReplicaRecord record =
+                    header().setMeta(meta.toBuilder().clearPending()).build();
             replica.logKeeper.pin(target.member, replica.applied());
-            SnapshotRows rows = new SnapshotRows((int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
-            replicas.persistence.read(replica, rows, done -> sendNext(record, done));
+            int chunkBytes = (int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES);
+            replicas.persistence.read(
+                    replica, new SnapshotRows(chunkBytes, meta.getPendingList()), rows -> sendNext(record, rows));
         }
 
         void sendNext(ReplicaRecord record, SnapshotRows rows) {
-            ByteString chunk = rows.nextChunk();
+            SnapshotChunk chunk = rows.nextChunk();
             if (chunk == null) {
                 call(SnapshotChunk.newBuilder().setRecord(record), INSTALL_TIMEOUT_NANOS, () -> installed(record));
                 return;
             }
             long now = services.loop().nanos();
             long wait = Math.max(0, nextChunkNanos - now);
-            nextChunkNanos =
-                    now + wait + chunk.size() * 1000L / services.settings().get(Setting.SNAPSHOT_MB_PER_S);
+            nextChunkNanos = now
+                    + wait
+                    + chunk.getSerializedSize() * 1000L / services.settings().get(Setting.SNAPSHOT_MB_PER_S);
             services.loop()
-                    .schedule(
-                            wait,
-                            () -> call(
-                                    SnapshotChunk.newBuilder().setRows(chunk),
-                                    CHUNK_TIMEOUT_NANOS,
-                                    () -> sendNext(record, rows)));
+                    .schedule(wait, () -> call(chunk.toBuilder(), CHUNK_TIMEOUT_NANOS, () -> sendNext(record, rows)));
         }
 
         void installed(ReplicaRecord record) {

@@ -19,6 +19,8 @@ public final class SimDisk implements Disk {
     public static final class Drive {
         public DiskImage image = new DiskImage();
         public long syncNanos = MILLIS / 2;
+        /** Added to the time that reading a span takes. */
+        public long readNanos;
         /** Free space is below the reserve while this is positive, but writes still succeed. */
         public int nearlyFull;
         /** No write succeeds while this is positive. */
@@ -122,7 +124,7 @@ public final class SimDisk implements Disk {
     public <T extends RowReader> void read(Span span, T reader, Consumer<T> done) {
         DiskImage view = image.copyRows(span);
         List.copyOf(unwritten).forEach(changes -> changes.replay(view));
-        lastRead = Math.max(lastRead, world.now() + 2 * duration());
+        lastRead = Math.max(lastRead, world.now() + 2 * duration() + drive.readNanos);
         loop.at(lastRead, () -> {
             if (!failed) {
                 view.rows(span).forEach((row, value) -> reader.row(row.key, row.name, value));

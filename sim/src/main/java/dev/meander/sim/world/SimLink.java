@@ -48,6 +48,10 @@ final class SimLink implements Link {
             throw new Violation("network", loop.computer + " sent on a link that had not opened");
         }
         byte[] bytes = original.toByteArray();
+        if (bytes.length > MAX_MESSAGE_BYTES) {
+            throw new Violation(
+                    "network", loop.computer + " sent a " + original.getBodyCase() + " that no frame can hold");
+        }
         Message message = decode(bytes);
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));

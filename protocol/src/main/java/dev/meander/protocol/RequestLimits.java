@@ -1,0 +1,31 @@
+package dev.meander.protocol;
+
+import dev.meander.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/** The longest lists that a client's request may hold. A server works through a request without a break. */
+public final class RequestLimits {
+    public static final int MAX_LAYERS = 256;
+    public static final int MAX_SPANS = 16_384;
+    public static final int MAX_PLACES = 1000;
+    public static final int MAX_WRITES = 16_384;
+
+    private RequestLimits() {}
+
+    /** Why the request is too large, or null. */
+    public static @Nullable String excess(Message request) {
+        return switch (request.getBodyCase()) {
+            case QUERY ->
+                request.getQuery().getLayersCount() > MAX_LAYERS
+                        ? atMost(MAX_LAYERS, "layers")
+                        : request.getQuery().getSpansCount() > MAX_SPANS ? atMost(MAX_SPANS, "spans") : null;
+            case FETCH -> request.getFetch().getPlacesCount() > MAX_PLACES ? atMost(MAX_PLACES, "places") : null;
+            case WRITE -> request.getWrite().getWritesCount() > MAX_WRITES ? atMost(MAX_WRITES, "writes") : null;
+            default -> null;
+        };
+    }
+
+    private static String atMost(int limit, String what) {
+        return "a request holds at most " + limit + " " + what;
+    }
+}

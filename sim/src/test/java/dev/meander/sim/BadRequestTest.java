@@ -1,0 +1,182 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.UnknownFieldSet;
+import dev.meander.geo.Key;
+import dev.meander.protocol.Calls;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.FetchRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.Place;
+import dev.meander.wire.QueryRequest;
+import dev.meander.wire.WireSpan;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Requests that are well framed, but that the shipped client would never make. */
+class BadRequestTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+    private static final ByteString NAME = bike(0).stored().toWire();
+    private static final List<Double> DOUBLES = List.of(
+            0.0, 0.0, -0.0, 2.35, 48.85, 48.85, 90.0, -90.0, 180.0, -180.0, 2e7, 1e308, Double.MIN_VALUE, Double.NaN);
+    private static final List<Long> LONGS = List.of(
+            0L, 0L, 1L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, PLACE.cell(), Key.FIRST_HOME.cell(), Key.CONTROL.cell());
+    private static final List<Integer> INTS = List.of(0, 0, 0, 1, 10_000, -1, Integer.MAX_VALUE);
+    private static final List<ByteString> BYTES = List.of(NAME, NAME, ByteString.EMPTY, ByteString.fromHex("ff00"));
+
+    private final Stage stage = new Stage(1, 3, Map.of("range.max-items", "20"));
+    private final SimLoop loop = new SimLoop(stage.cluster.network.add("raw", 0));
+    private final Calls calls = new Calls(loop, stage.cluster.network.attach(loop));
+
+    @Test
+    void everyMixOfExtremeValuesGetsAReplyAndTheServersCarryOn() {
+        stage.populate(60);
+        List<Message> replies = new ArrayList<>();
+        int count = 12_000;
+        for (int i = 0; i < count; i++) {
+            Message.Builder request = Message.newBuilder();
+            switch (i % 8) {
+                case 0 -> fill(request.getWriteBuilder());
+                case 1 -> fill(request.getFetchBuilder());
+                case 2 -> fill(request.getLocateBuilder());
+                case 3 -> fill(request.getMapBuilder());
+                case 4 -> request.setControl(control());
+                default -> fill(request.getQueryBuilder());
+            }
+            String address = stage.world.pick(stage.cluster.machines).computer.address();
+            loop.at(
+                    stage.world.now() + i * SECONDS / 1000,
+                    () -> calls.call(address, request, 20 * SECONDS, replies::add));
+        }
+        stage.cluster.await("every reply", 60, () -> replies.size() == count);
+
+        assertThat(replies).allMatch(reply -> reply.getCall() != 0).anyMatch(Message::hasQueryReply);
+        Point elsewhere = new Point(10, 10);
+        stage.put(bike(1), elsewhere);
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(elsewhere, 1)))
+                        .hits())
+                .hasSize(1);
+    }
+
+    @Test
+    void listsPastTheirLimitsAreRefused() {
+        List<Message.Builder> requests = List.of(
+                Message.newBuilder().setQuery(QueryRequest.newBuilder().addAllLayers(nCopies(100_000, "bikes"))),
+                Message.newBuilder()
+                        .setQuery(
+                                QueryRequest.newBuilder().addAllSpans(nCopies(100_000, WireSpan.getDefaultInstance()))),
+                Message.newBuilder()
+                        .setFetch(FetchRequest.newBuilder()
+                                .addAllPlaces(nCopies(
+                                        100_000,
+                                        Place.newBuilder().setName(NAME).build()))),
+                Message.newBuilder()
+                        .setWrite(
+                                WriteRequest.newBuilder().addAllWrites(nCopies(100_000, Write.getDefaultInstance()))));
+        for (Message.Builder request : requests) {
+            assertThat(ask(request).getFailure().getCode()).isEqualTo(Failure.Code.TOO_LARGE);
+        }
+    }
+
+    @Test
+    void aWritePaddedWithUnknownFieldsIsNotLogged() {
+        UnknownFieldSet.Field padding = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.copyFrom(new byte[2 << 20]))
+                .build();
+        Write.Builder write = write(now())
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(99, padding).build());
+
+        assertThat(outcome(write)).isEqualTo(Failure.Code.TOO_LARGE);
+    }
+
+    @Test
+    void writesCannotRunTheVersionClockOut() {
+        long decade = 10L * 365 * 24 * 3600 * 1_000_000;
+        for (int i = 0; i < 100; i++) {
+            outcome(write(now() + decade));
+        }
+
+        assertThat(now()).isLessThan(1L << 53);
+        assertThat(outcome(write(now()).setFolded(-1))).isEqualTo(Failure.Code.INVALID);
+        stage.put(bike(1), PLACE);
+    }
+
+    private static Write.Builder write(long stamp) {
+        return Write.newBuilder().setName(NAME).setClient(1).setStamp(stamp);
+    }
+
+    private long now() {
+        return ask(Message.newBuilder()).getClock();
+    }
+
+    private Failure.Code outcome(Write.Builder write) {
+        Message reply =
+                ask(Message.newBuilder().setWrite(WriteRequest.newBuilder().addWrites(write)));
+        return reply.getWriteReply().getResults(0).getFailure().getCode();
+    }
+
+    private Message ask(Message.Builder request) {
+        Machine home = stage.leader(bike(0).stored().homeKey());
+        List<Message> replies = new ArrayList<>();
+        loop.at(stage.world.now(), () -> calls.call(home.computer.address(), request, 5 * SECONDS, replies::add));
+        stage.cluster.await("a reply", 10, () -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
+    private ControlRequest.Builder control() {
+        ControlRequest.Builder request = ControlRequest.newBuilder().setDirect(stage.world.chance(0.5));
+        switch (stage.world.random().nextInt(3)) {
+            case 0 -> fill(request.getStatusBuilder());
+            case 1 -> fill(request.getLayoutBuilder());
+            default -> fill(request.getDrainBuilder());
+        }
+        return request;
+    }
+
+    private void fill(com.google.protobuf.Message.Builder message) {
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            if (field.isRepeated()) {
+                for (int left = stage.world.random().nextInt(4); left > 0; left--) {
+                    message.addRepeatedField(field, value(message, field));
+                }
+            } else if (stage.world.chance(field.hasPresence() ? 0.3 : 0.7)) {
+                message.setField(field, value(message, field));
+            }
+        }
+    }
+
+    private Object value(com.google.protobuf.Message.Builder parent, FieldDescriptor field) {
+        return switch (field.getJavaType()) {
+            case DOUBLE -> stage.world.pick(DOUBLES);
+            case LONG -> stage.world.pick(LONGS);
+            case INT -> stage.world.pick(INTS);
+            case BYTE_STRING -> stage.world.pick(BYTES);
+            case STRING -> stage.world.pick(List.of("", "bikes", "x".repeat(300)));
+            case BOOLEAN -> stage.world.chance(0.5);
+            case MESSAGE -> {
+                com.google.protobuf.Message.Builder child = parent.newBuilderForField(field);
+                fill(child);
+                yield child.build();
+            }
+            case FLOAT, ENUM -> field.getDefaultValue();
+        };
+    }
+}
