@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that the planner knows of a cluster.
  *
- * @param ranges in key order; read once, from first to last
+ * @param ranges in key order
  * @param complete false while many ranges have yet to report, when only repairs are safe to plan
  * @param steady false just after a server has joined, when more are likely to follow
  * @param forecast the bulk import that is expected or running

@@ -1,6 +1,7 @@
 package dev.meander.placement;
 
 import dev.meander.protocol.RangeKind;
+import dev.meander.wire.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,8 +49,8 @@ final class Leaders {
 
     /** Takes every piece. */
     void note(Piece piece) {
-        boolean handing = piece.state.pending() != null && piece.state.pending().getLead() != 0;
-        Site leader = sites.get(handing ? piece.state.pending().getLead() : piece.state.leader());
+        Order pending = piece.state.pending();
+        Site leader = sites.get(pending != null && pending.hasLead() ? pending.getLead() : piece.state.leader());
         if (!piece.goal.contains(leader)) {
             return;
         }

@@ -77,11 +77,17 @@ final class Piece {
     void weigh(double calmLimit) {
         calmWork = Math.min(calmLimit, state.usual().work());
         surgeWork = Math.max(0, state.lasting().work() - calmLimit);
-        searches = state.usual().worth(calmWork).readMicros()
-                + SURGE_SEARCH_WEIGHT * state.lasting().worth(surgeWork).readMicros();
+        Traffic calm = state.usual().worth(calmWork);
+        Traffic surge = state.lasting().worth(surgeWork);
+        // Close to 1 only once the surge has gone on for minutes, and is simply how this ground is.
+        double proven = surgeWork == 0
+                ? 0
+                : StrictMath.pow(
+                        Math.min(1, state.usual().work() / state.lasting().work()), 4);
+        searches = calm.readMicros() + Math.max(SURGE_SEARCH_WEIGHT, proven) * surge.readMicros();
         // The rates of the pieces of a split take a moment to come apart.
         pinned |= surgeWork > 0 && isNew();
-        traffic = state.usual().worth(calmWork).plus(state.lasting().worth(surgeWork));
+        traffic = calm.plus(surge);
     }
 
     boolean isNew() {

@@ -39,7 +39,7 @@ public final class Planner {
     private final Territories control;
     private final List<Piece> pieces = new ArrayList<>();
     private final Orders orders = new Orders();
-    private final Steps steps = new Steps();
+    private final Steps steps;
     private final NavigableMap<Key, Memory.Goal> goals = new TreeMap<>();
     private Adjacency groundLinks;
     private boolean changing;
@@ -54,6 +54,7 @@ public final class Planner {
         homes = new Territories(sites, LEAST_HOME_UNIT);
         control = new Territories(sites, 1);
         groundLinks = memory.ground;
+        steps = new Steps(0.03 * state.ranges().size());
 
         steps.each(state::ranges, 1.5, this::take);
         List.of(control, homes, ground).forEach(this::repair);

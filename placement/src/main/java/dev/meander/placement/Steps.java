@@ -16,6 +16,13 @@ final class Steps {
     /** Each yields the cost of the step that it took, or a negative number once it has none left. */
     private final Deque<DoubleSupplier> stages = new ArrayDeque<>();
 
+    private final double stageMicros;
+
+    /** @param stageMicros what a stage costs to set up, beside its steps */
+    Steps(double stageMicros) {
+        this.stageMicros = stageMicros;
+    }
+
     void once(Runnable action) {
         stages.add(() -> {
             action.run();
@@ -53,6 +60,7 @@ final class Steps {
             double cost = stages.element().getAsDouble();
             if (cost < 0) {
                 stages.remove();
+                spent += stageMicros;
             } else {
                 spent += cost;
             }
