@@ -92,15 +92,15 @@ final class Block extends Node {
         return fits;
     }
 
-    /** @param loading whether more rows are likely to follow this one at once */
+    /** @param loading whether more rows are likely to follow this one soon */
     void insert(int at, Probe probe, byte[] row, boolean loading) {
         int needed = start(size) + row.length;
         if (size == stride) {
             resizeColumns(Math.min(MAX_ROWS, size + (loading ? size : SPARE_ROWS)));
         }
         if (needed > rows.length) {
-            rows = Arrays.copyOf(
-                    rows, loading ? Math.max(needed, Math.min(MAX_BYTES, 2 * rows.length)) : roomy(needed));
+            int whenFull = Math.min(MAX_BYTES, roomy(needed / (size + 1) * stride));
+            rows = Arrays.copyOf(rows, loading ? Math.max(needed, whenFull) : roomy(needed));
         }
         shift(at, at + 1, row.length);
         keys[2 * at] = probe.cell();
@@ -139,11 +139,20 @@ final class Block extends Node {
 
     @Override
     Block cut(int from) {
-        Block rest = new Block(size - from, start(size) - start(from));
+        Block rest = moveInto(new Block(size - from, start(size) - start(from)), from);
+        trim();
+        return rest;
+    }
+
+    /** As {@link #cut}, but both parts have room to become as large as the whole. */
+    Block cutRoomily(int from) {
+        return moveInto(new Block(stride, rows.length), from);
+    }
+
+    private Block moveInto(Block rest, int from) {
         rest.append(this, from);
         size = from;
         repeats &= first(from);
-        trim();
         return rest;
     }
 

@@ -3,6 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Rows;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,10 @@ final class Branch extends Node {
      * children, for its parent to cut.
      *
      * @param last whether no row of the layer comes after this branch
+     * @param filling whether blocks take the room that they will soon need
      * @return false, with nothing changed, if the item is there with another size or position
      */
-    boolean put(Probe probe, byte[] row, boolean last) {
+    boolean put(Probe probe, byte[] row, boolean last, boolean filling) {
         if (size == 0) {
             add(0, blockWith(probe, row, 1, row.length));
             return true;
@@ -56,17 +58,17 @@ final class Branch extends Node {
                 return block.overwrite(at, row);
             }
             if (!block.hasRoom(row.length)) {
-                putBesideFull(slot, ~at, probe, row, last);
+                putBesideFull(slot, ~at, probe, row, last, filling);
                 return true;
             }
             tally(block, -1);
-            block.insert(~at, probe, row, lastChild && ~at == block.size);
+            block.insert(~at, probe, row, filling || (lastChild && ~at == block.size));
             grew(slot, probe, row);
             return true;
         }
         Branch branch = (Branch) children[slot];
         tally(branch, -1);
-        if (!branch.put(probe, row, lastChild)) {
+        if (!branch.put(probe, row, lastChild, filling)) {
             tally(branch, 1);
             return false;
         }
@@ -79,7 +81,7 @@ final class Branch extends Node {
     void cutIfOverfull(int slot, boolean last) {
         int entries = children[slot].size;
         if (entries > MAX_CHILDREN) {
-            cutChild(slot, last ? MAX_CHILDREN - 2 : entries / 2);
+            cutChild(slot, child -> child.cut(last ? MAX_CHILDREN - 2 : entries / 2));
         }
     }
 
@@ -110,6 +112,25 @@ final class Branch extends Node {
             mergeWithNext(slot - 1);
         }
         return row;
+    }
+
+    /** Trims the block that holds the row of this rank, and returns how many rows it has from that one on. */
+    long trimAt(long rank) {
+        int slot = 0;
+        long rest = rank;
+        while (rest >= children[slot].count()) {
+            rest -= children[slot++].count();
+        }
+        tally(children[slot], -1);
+        long passed = switch (children[slot]) {
+            case Branch branch -> branch.trimAt(rest);
+            case Block block -> {
+                block.trim();
+                yield block.size - rest;
+            }
+        };
+        tally(children[slot], 1);
+        return passed;
     }
 
     void add(int slot, Node child) {
@@ -216,7 +237,7 @@ final class Branch extends Node {
         return slot;
     }
 
-    private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last) {
+    private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last, boolean filling) {
         Block full = (Block) children[slot];
         if (last && slot == size - 1 && at == full.size) {
             // Probably a load in key order: this block stays full, and the next will be about as large.
@@ -228,8 +249,9 @@ final class Branch extends Node {
         } else if (full.size == 1 || (row.length > Block.MAX_BYTES / 2 && (at == 0 || at == full.size))) {
             add(slot + Math.min(at, 1), blockWith(probe, row, 1, row.length));
         } else {
-            cutChild(slot, row.length > Block.MAX_BYTES / 2 ? at : full.size / 2);
-            put(probe, row, last);
+            int from = row.length > Block.MAX_BYTES / 2 ? at : full.size / 2;
+            cutChild(slot, _ -> filling ? full.cutRoomily(from) : full.cut(from));
+            put(probe, row, last, filling);
         }
     }
 
@@ -239,9 +261,9 @@ final class Branch extends Node {
         return block;
     }
 
-    private void cutChild(int slot, int from) {
+    private void cutChild(int slot, UnaryOperator<Node> cut) {
         tally(children[slot], -1);
-        Node rest = children[slot].cut(from);
+        Node rest = cut.apply(children[slot]);
         adopt(slot);
         add(slot + 1, rest);
     }

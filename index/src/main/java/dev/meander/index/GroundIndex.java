@@ -17,12 +17,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroundIndex {
     private static final int SAMPLES_PER_PART = 64;
+    private static final int FILLING_TICKS = 20;
+    private static final int TRIMS_PER_TICK = 6;
 
     private final Map<String, Layer> layers = new LinkedHashMap<>();
     private long count;
     private long rowBytes;
     private long memoryBytes;
     private boolean mayRepeat;
+    private long countAtTick;
+    private int fillingTicks;
+    /** The rank, over all layers, of the first row whose block may have room left from filling. */
+    private long trimFrom = Long.MAX_VALUE;
 
     /** A copy of the row. */
     public byte @Nullable [] get(long cell, ItemName name) {
@@ -44,7 +50,7 @@ public final class GroundIndex {
     public void put(long cell, ItemName name, byte[] row) {
         Layer layer = layers.computeIfAbsent(name.layer(), Layer::new);
         tally(layer, -1);
-        layer.put(Probe.of(cell, name), row);
+        layer.put(Probe.of(cell, name), row, fillingTicks > 0);
         tally(layer, 1);
     }
 
@@ -63,10 +69,42 @@ public final class GroundIndex {
         return row;
     }
 
+    /**
+     * To be called about ten times a second. While the index grows fast its blocks take their full size at once, since
+     * each step of growth leaves the collector a block to copy; afterwards they give the spare room back, a few a call.
+     */
+    public void tick() {
+        boolean growing = count - countAtTick > Math.max(8, count / 5000);
+        countAtTick = count;
+        fillingTicks = growing ? FILLING_TICKS : Math.max(0, fillingTicks - 1);
+        if (fillingTicks > 0) {
+            trimFrom = 0;
+            return;
+        }
+        for (int i = 0; i < TRIMS_PER_TICK && trimFrom < count; i++) {
+            trimNext();
+        }
+        trimFrom = trimFrom < count ? trimFrom : Long.MAX_VALUE;
+    }
+
+    private void trimNext() {
+        long rank = trimFrom;
+        for (Layer layer : layers.values()) {
+            if (rank < layer.root.count()) {
+                tally(layer, -1);
+                trimFrom += layer.root.trimAt(rank);
+                tally(layer, 1);
+                return;
+            }
+            rank -= layer.root.count();
+        }
+    }
+
     /** Moves the items at or after the key to a new index. Cuts one path of each layer's tree and shares the rest. */
     public GroundIndex splitOff(Key from) {
         GroundIndex rest = new GroundIndex();
         rest.mayRepeat = mayRepeat;
+        trimFrom = trimFrom < count ? 0 : trimFrom;
         for (Layer layer : layers.values()) {
             tally(layer, -1);
             Layer moved = layer.splitOff(from);

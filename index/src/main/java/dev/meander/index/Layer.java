@@ -15,10 +15,10 @@ final class Layer {
         this.name = name;
     }
 
-    void put(Probe probe, byte[] row) {
-        if (!root.put(probe, row, true)) {
+    void put(Probe probe, byte[] row, boolean filling) {
+        if (!root.put(probe, row, true, filling)) {
             remove(probe);
-            root.put(probe, row, true);
+            root.put(probe, row, true, filling);
         }
         if (root.size > Branch.MAX_CHILDREN) {
             Branch above = new Branch(2);

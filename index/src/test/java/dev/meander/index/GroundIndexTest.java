@@ -55,6 +55,24 @@ class GroundIndexTest {
     }
 
     @Test
+    void theRoomTakenWhileFillingIsGivenBackAfterwards() {
+        Random random = new Random(1);
+        Ranges ranges = new Ranges();
+        GroundIndex index = ranges.at(Key.FIRST);
+        for (int i = 0; i < 50_000; i++) {
+            ranges.put(Item.of("l" + i % 3, "id" + i, random.nextDouble(), 8, 1, 100));
+            if (i % 100 == 0) {
+                index.tick();
+            }
+        }
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isGreaterThan(100);
+        for (int tick = 0; tick < 300; tick++) {
+            index.tick();
+        }
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(62);
+    }
+
+    @Test
     void quantilesOfAFewItemsLeaveNoPartEmpty() {
         Ranges ranges = new Ranges();
         for (int count = 0; count < 5; count++) {
@@ -82,7 +100,7 @@ class GroundIndexTest {
         List<Item> items = IntStream.range(0, 3000)
                 .mapToObj(i -> Item.of("l", "id" + i, 1, 2, i, 5))
                 .toList();
-        items.forEach(item -> layer.put(colliding(item), item.row()));
+        items.forEach(item -> layer.put(colliding(item), item.row(), false));
         assertSound(layer.root);
         for (Item item : items) {
             assertArrayEquals(item.row(), layer.remove(colliding(item)));

@@ -68,6 +68,9 @@ final class World {
 
     void churn(int steps, double removeShare) {
         for (int i = 0; i < steps; i++) {
+            if (i % 100 == 0) {
+                ranges.byStart.values().forEach(GroundIndex::tick);
+            }
             Position at = position();
             if (written.isEmpty()) {
                 put(layer(), "first", at, 0);

@@ -64,7 +64,7 @@ final class Places {
             double trial = radius;
             double mean = IntStream.range(0, 1000)
                     .parallel()
-                    .map(i -> within(new Ask(MAIN, centre(new SplittableRandom(i)), trial, 0), 0)
+                    .map(i -> within(new Ask(MAIN, centre(new SplittableRandom(i)), trial, 0))
                             .size())
                     .average()
                     .orElseThrow();
@@ -75,17 +75,15 @@ final class Places {
 
     /** What is wrong with an answer about the data as loaded, if anything. Items near the rim may go either way. */
     Optional<String> judge(Ask ask, List<Spot> answer, double tolerance) {
-        Map<String, Spot> truth = new HashMap<>();
-        within(ask, tolerance).forEach(spot -> truth.put(spot.id(), spot));
         double rim = ask.radiusMeters();
         if (ask.limit() > 0 && answer.size() >= ask.limit()) {
-            rim = meters(ask, answer.get(ask.limit() - 1));
+            rim = Math.min(rim, meters(ask, answer.get(ask.limit() - 1)));
         }
+        Map<String, Spot> truth = new HashMap<>();
+        within(new Ask(ask.layer(), ask.centre(), rim + 2 * tolerance, 0)).forEach(spot -> truth.put(spot.id(), spot));
         for (Spot found : answer) {
             Spot real = truth.remove(found.id());
-            if (real == null
-                    || meters(ask, real) > rim + 2 * tolerance
-                    || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
+            if (real == null || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
                 return Optional.of(found + " is misplaced, repeated or outside " + ask);
             }
         }
@@ -99,15 +97,15 @@ final class Places {
                 .map(spot -> spot + " is missing from " + ask);
     }
 
-    private List<Spot> within(Ask ask, double margin) {
+    private List<Spot> within(Ask ask) {
         List<Spot> inside = new ArrayList<>();
         Consumer<Spot> test = spot -> {
-            if (meters(ask, spot) <= ask.radiusMeters() + margin) {
+            if (meters(ask, spot) <= ask.radiusMeters()) {
                 inside.add(spot);
             }
         };
         if (ask.layer().equals(MAIN)) {
-            world.forEachAround(ask.centre(), ask.radiusMeters() + margin, item -> test.accept(spot(item)));
+            world.forEachAround(ask.centre(), ask.radiusMeters(), item -> test.accept(spot(item)));
         } else {
             forEachExtra(ask.layer(), test);
         }

@@ -19,7 +19,7 @@ final class HomePage {
     int used;
     boolean hasReceipts;
 
-    @SuppressWarnings("UnusedVariable") // keeps the reads in find from being optimised away
+    @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
     private byte sink;
 
     private byte[] data = new byte[0];
@@ -56,14 +56,18 @@ final class HomePage {
         return (int) INT.get(data, at + 10);
     }
 
-    /** Where the row is, or -1. */
-    int find(long key, byte[] name) {
-        // Hopping from row to row would wait for each cache line in turn; this fetches them all at once.
+    /** Hopping from row to row would wait for each cache line in turn; this fetches them all at once. */
+    void prefetch() {
         byte touched = 0;
         for (int at = 0; at < used; at += 64) {
             touched ^= data[at];
         }
         sink = touched;
+    }
+
+    /** Where the row is, or -1. */
+    int find(long key, byte[] name) {
+        prefetch();
         for (int at = 0; at < used; at = next(at)) {
             if (key(at) == key
                     && Arrays.equals(
@@ -106,8 +110,11 @@ final class HomePage {
             }
         }
         used = kept;
-        trim();
-        right.trim();
+        // Pages with receipts are being written to. They keep their room until the sweep trims them.
+        if (!hasReceipts) {
+            trim();
+            right.trim();
+        }
         return right;
     }
 

@@ -82,6 +82,7 @@ final class HomeTable {
         HomePage page = directory[slot(from)];
         if (page.hasReceipts) {
             page.hasReceipts = false;
+            page.prefetch();
             memoryBytes -= page.capacity();
             for (int at = 0, unswept = page.used; at < unswept; ) {
                 int size = page.next(at) - at;
