@@ -96,6 +96,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
+    public void widen() {
+        Sockets.widen(requireNonNull(channel));
+    }
+
+    @Override
     public void close() {
         close("closed by this end");
     }

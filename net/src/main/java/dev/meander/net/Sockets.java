@@ -72,6 +72,10 @@ final class Sockets {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failure to close.
+    static void widen(Channel accepted) {
+        accepted.config().setWriteBufferWaterMark(DIALLED);
+    }
+
     static void close(Channel channel) {
         channel.close();
     }

@@ -3,10 +3,12 @@ package dev.meander.protocol;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests and their replies, over one link per address. Every call gets exactly one reply, later, on the loop: the
@@ -16,12 +18,18 @@ public final class Calls {
     private static final long SWEEP_NANOS = 20_000_000;
     private static final long RECONNECT_NANOS = 100_000_000;
     private static final long SILENCE_NANOS = 3_000_000_000L;
+    /** Longer than any call, which a link that has been replaced may still have to answer. */
+    private static final long LINGER_NANOS = 30_000_000_000L;
+
     private static final int MAX_UNSENT = 4096;
 
     private final Loop loop;
     private final Network network;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Map<Link, Connection> accepted = new HashMap<>();
+    private String ownAddress = "";
+    private Link.@Nullable Handler requests;
     private long lastCall;
     private long cluster;
     private boolean sweeping;
@@ -33,6 +41,51 @@ public final class Calls {
         this.network = network;
     }
 
+    /**
+     * Makes this a server's end, on which each link to another server carries requests both ways. That halves the
+     * packets, since each direction's data acknowledges the other's. Returns the handler for accepted links.
+     */
+    public Link.Handler serve(String ownAddress, Link.Handler requests) {
+        this.ownAddress = ownAddress;
+        this.requests = requests;
+        return new Link.Handler() {
+            @Override
+            public void received(Link link, Message message) {
+                if (!message.getFrom().isEmpty()
+                        && message.getCluster() == cluster
+                        && link.access() == Link.Access.PEER) {
+                    adopt(message.getFrom(), link);
+                }
+                Connection adopted = message.hasQuery() ? null : accepted.get(link);
+                (adopted == null ? requests : adopted).received(link, message);
+            }
+
+            @Override
+            public void closed(Link link, String reason) {
+                Connection adopted = accepted.remove(link);
+                if (adopted != null) {
+                    adopted.closed(link, reason);
+                }
+            }
+        };
+    }
+
+    /** When both servers have dialled, both keep the link of the one with the lower address. */
+    private void adopt(String address, Link link) {
+        Connection old = connections.get(address);
+        boolean dialledHere = old != null && !old.closed && !accepted.containsKey(old.link);
+        if (accepted.containsKey(link) || (dialledHere && ownAddress.compareTo(address) <= 0)) {
+            return;
+        }
+        if (old != null && !old.closed) {
+            loop.schedule(LINGER_NANOS, old.link::close);
+        }
+        link.widen();
+        Connection connection = new Connection(address, link);
+        connections.put(address, connection);
+        accepted.put(link, connection);
+    }
+
     /** Names the cluster in every later message. */
     public void setCluster(long cluster) {
         this.cluster = cluster;
@@ -41,7 +94,7 @@ public final class Calls {
     public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         Connection connection = connection(address);
         long id = ++lastCall;
-        if (!connection.offer(request.setCall(id).setCluster(cluster).build())) {
+        if (!connection.offer(request.setCall(id))) {
             String reason = address + ": " + (connection.closed ? connection.reason : "too much is waiting to be sent");
             loop.execute(() ->
                     onReply.accept(Wire.failed(Failure.Code.NOT_SENT, reason).build()));
@@ -56,7 +109,7 @@ public final class Calls {
 
     /** Sends a message that wants no reply and may be lost. False if it was dropped here. */
     public boolean send(String address, Message.Builder message) {
-        return connection(address).offer(message.setCluster(cluster).build());
+        return connection(address).offer(message);
     }
 
     /** Closes the link, if there is one; its calls fail. */
@@ -112,12 +165,21 @@ public final class Calls {
                 Wire.failed(code, connection.address + ": " + reason).build());
     }
 
+    private static boolean isServersRequest(Message message) {
+        return message.hasPeer()
+                || message.hasStep()
+                || message.hasSnapshot()
+                || message.hasMap()
+                || message.hasControl();
+    }
+
     private final class Connection implements Link.Handler {
         final String address;
         final Link link;
         final List<Message> unsent = new ArrayList<>();
         long heardNanos = loop.nanos();
         boolean open;
+        boolean introduced;
         boolean closed;
         String reason = "";
 
@@ -126,10 +188,21 @@ public final class Calls {
             this.link = network.connect(address, this);
         }
 
-        boolean offer(Message message) {
+        Connection(String address, Link adopted) {
+            this.address = address;
+            this.link = adopted;
+            this.open = true;
+            this.introduced = true;
+        }
+
+        boolean offer(Message.Builder next) {
             if (closed || (open ? !link.writable() : unsent.size() >= MAX_UNSENT)) {
                 return false;
             }
+            Message message = next.setCluster(cluster)
+                    .setFrom(introduced || cluster == 0 ? "" : ownAddress)
+                    .build();
+            introduced |= cluster != 0;
             if (open) {
                 link.send(message);
             } else {
@@ -146,11 +219,15 @@ public final class Calls {
         }
 
         @Override
-        public void received(Link link, Message reply) {
+        public void received(Link link, Message message) {
             heardNanos = loop.nanos();
-            Call call = calls.remove(reply.getCall());
+            if (requests != null && isServersRequest(message)) {
+                requests.received(link, message);
+                return;
+            }
+            Call call = calls.remove(message.getCall());
             if (call != null) {
-                call.onReply.accept(reply);
+                call.onReply.accept(message);
             }
         }
 

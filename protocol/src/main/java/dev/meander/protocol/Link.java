@@ -23,6 +23,9 @@ public interface Link {
 
     Access access();
 
+    /** Lets an accepted link hold as much unsent as a dialled one, because this end makes requests on it too. */
+    default void widen() {}
+
     void close();
 
     /** Called on the loop, and never from inside a call to the link or the network. */

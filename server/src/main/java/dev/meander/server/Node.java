@@ -92,7 +92,7 @@ public final class Node {
     }
 
     public void start() {
-        network.listen(config.listen(), this::receive);
+        network.listen(config.listen(), services.calls().serve(config.advertise(), this::receive));
         if (host.cluster() == 0 && config.found()) {
             host.joined(loop.random().nextLong(1, Long.MAX_VALUE));
             replicas.found(Span.GROUND, RangeMeta.getDefaultInstance());

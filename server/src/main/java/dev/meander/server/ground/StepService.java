@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
@@ -24,8 +25,12 @@ import java.util.function.Consumer;
 
 /** Logs the steps that homes send to a ground range, and replies once they are complete, even if they changed nothing. */
 public final class StepService {
+    private static final long SURVEY_NANOS = 200_000_000;
+
     private final Services services;
     private final Replicas replicas;
+    private long surveyedNanos = Long.MIN_VALUE / 2;
+    private boolean allWritable;
 
     public StepService(Services services, Replicas replicas) {
         this.services = services;
@@ -72,7 +77,16 @@ public final class StepService {
             request.getStepsList().forEach(step -> addRoute(keyOf(step), hints));
             reply.addAllHints(hints);
         }
-        return Message.newBuilder().setStepReply(reply);
+        return Message.newBuilder().setStepReply(reply.setAllWritable(allWritable()));
+    }
+
+    private boolean allWritable() {
+        long now = services.loop().nanos();
+        if (now - surveyedNanos > SURVEY_NANOS) {
+            surveyedNanos = now;
+            allWritable = replicas.overlapping(Span.GROUND).stream().allMatch(Replica::seemsWritable);
+        }
+        return allWritable;
     }
 
     private void addRoute(Key key, Set<RangeHint> hints) {

@@ -14,6 +14,7 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Takes the steps of this server's homes to the leaders of ground ranges, in batches, until each has been taken. */
 final class GroundCaller {
     private static final long LATELY_NANOS = 2_500_000_000L;
+    /** Shorter, since a follower is slower than its leader to notice a lost majority. */
+    private static final long ALL_WRITABLE_NANOS = 2_000_000_000L;
+
     private static final long STEP_TIMEOUT_NANOS = 5_000_000_000L;
     private static final long PROBE_TIMEOUT_NANOS = 400_000_000L;
     /** After this long without a reply, other replicas are asked whether the leader has changed. */
@@ -73,6 +77,9 @@ final class GroundCaller {
     private final Replicas replicas;
     private final StepService local;
     private final Map<Long, Target> targets = new LinkedHashMap<>();
+    /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
+    private final Map<Long, Long> allWritableNanos = new HashMap<>();
+
     private final List<Target> due = new ArrayList<>();
 
     GroundCaller(Services services, Replicas replicas, StepService local) {
@@ -83,8 +90,16 @@ final class GroundCaller {
 
     boolean heardLately(Key key) {
         ClusterMap.Route route = services.map().route(key);
-        Target target = route == null ? null : targets.get(route.range().getId());
-        return target != null && services.loop().nanos() - target.heardNanos < LATELY_NANOS;
+        if (route == null) {
+            return false;
+        }
+        long now = services.loop().nanos();
+        Target target = targets.get(route.range().getId());
+        if (target != null && now - target.heardNanos < LATELY_NANOS) {
+            return true;
+        }
+        Long writable = allWritableNanos.get(route.hint().getLeader());
+        return writable != null && now - writable < ALL_WRITABLE_NANOS;
     }
 
     /** Finds out whether the key's range can take writes. The verdict is null if so. */
@@ -337,7 +352,12 @@ final class GroundCaller {
             } else if (address == null) {
                 later.accept(Wire.failed(Failure.Code.NOT_SENT, "no address is known"));
             } else {
-                services.calls().call(address, Message.newBuilder().setStep(request), timeoutNanos, onReply);
+                long sentNanos = services.loop().nanos();
+                services.calls().call(address, Message.newBuilder().setStep(request), timeoutNanos, reply -> {
+                    allWritableNanos.compute(
+                            to, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
+                    onReply.accept(reply);
+                });
             }
         }
     }

@@ -24,6 +24,7 @@ final class Peers {
         final long node;
         PeerBatch.@Nullable Builder batch;
         int batchBytes;
+        boolean waiting;
         long heardNanos = Long.MIN_VALUE / 2;
         /** Since when Raft messages to it have gone unanswered, or 0. */
         long unansweredNanos;
@@ -53,19 +54,25 @@ final class Peers {
 
     /** The batch that will next go to this node, which may be this one. */
     PeerBatch.Builder to(long node) {
-        Peer peer = peers.computeIfAbsent(node, Peer::new);
+        return batch(peers.computeIfAbsent(node, Peer::new), true);
+    }
+
+    private PeerBatch.Builder batch(Peer peer, boolean urgent) {
         if (peer.batch == null) {
             peer.batch = PeerBatch.newBuilder();
+        }
+        if (urgent && !peer.waiting) {
+            peer.waiting = true;
             waiting.add(peer);
             replicas.flushSoon();
         }
         return peer.batch;
     }
 
-    void send(RaftMessage message) {
-        long node = Ids.nodeOf(message.getTo());
-        to(node).addRaft(message);
-        Peer peer = peers.computeIfAbsent(node, Peer::new);
+    /** A message that is not urgent goes with the next that is, or on the next tick. */
+    void send(RaftMessage message, boolean urgent) {
+        Peer peer = peers.computeIfAbsent(Ids.nodeOf(message.getTo()), Peer::new);
+        batch(peer, urgent).addRaft(message);
         peer.sharedNanos = tickNanos;
         if (peer.unansweredNanos == 0) {
             peer.unansweredNanos = services.loop().nanos();
@@ -130,7 +137,10 @@ final class Peers {
     }
 
     void flush() {
-        waiting.forEach(this::transmit);
+        for (Peer peer : waiting) {
+            peer.waiting = false;
+            transmit(peer);
+        }
         waiting.clear();
     }
 

@@ -176,6 +176,14 @@ public final class Replica implements Output {
         return load.build();
     }
 
+    /** As far as this replica can tell without asking. */
+    public boolean seemsWritable() {
+        return raft.leader() != 0
+                && replicated()
+                && !peers().isFull(Ids.nodeOf(raft.leader()))
+                && leadership().map(Leadership::obstacle).isEmpty();
+    }
+
     /** The answer to a request that only a leader can serve. */
     public Failure notLeader() {
         boolean lost = raft.leader() == 0 && services.loop().nanos() - leaderSeenNanos > NO_MAJORITY_NANOS;
@@ -427,7 +435,9 @@ public final class Replica implements Output {
         if (raft.isLeader()) {
             message.setComplete(complete).setLogBase(raft.baseIndex());
         }
-        peers().send(message.build());
+        // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
+        boolean commitNotice = message.getType() == RaftMessage.Type.APPEND && message.getEntriesCount() == 0;
+        peers().send(message.build(), kind != RangeKind.HOME || !commitNotice);
     }
 
     @Override
