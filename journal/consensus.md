@@ -79,17 +79,4 @@ Each rule was then taken out in turn:
 Random faults miss five of thirteen, so the scripts are not redundant. The first script for late syncs also passed without its rule,
 because the wait for the term hid it. It took a second one, with the term in a write of its own.
 
-## Other systems' faults, as tests
-
-| Fault | Test |
-|---|---|
-| MicroRaft: a removed node counted its own vote | `aReplicaThatAppendedItsOwnRemovalDoesNotCountItsOwnVote` |
-| MicroRaft: four voters committed with two | `fourVotersNeedThree` |
-| MicroRaft: a rejected pre-vote's term was ignored | `aRejectedPreVoteTeachesItsHigherTerm` |
-| MicroRaft: writes stayed refused after a transfer | `writesResumeWhenATransferTargetHasBeenRemoved` |
-| MicroRaft: learners counted as a live quorum | `learnersMakeNoQuorum` |
-| etcd: a node two changes behind won | `aReplicaThatAppliesNothingStillUsesTheNewestMembers` |
-| TiKV: a restarted follower voted at once | `aRestartedFollowerKeepsItsPromise` |
-| raft-rs: a late order to campaign | `aLateOrderToCampaignIsIgnoredOnceTheTransferIsGivenUp`, `aLeaderDeposedByALateOrderConfirmsNothing` |
-| etcd: old replies confirmed a new read | `oldRepliesDoNotConfirmANewRound` |
-| etcd: an old sync matched a restored entry | `anOldSyncDoesNotVouchForAnEntryThatWasOverwrittenAndRestored` |
+Other systems' faults, and the test for each, are in [known-bugs.md](known-bugs.md).

@@ -40,7 +40,7 @@ and etcd. "Seeds" means the simulator's random runs; a rule in `code` after it i
 | tikv/raft-rs#234: a late order to campaign | `ElectionTest.aLateOrderToCampaignIsIgnoredOnceTheTransferIsGivenUp`, `aLeaderDeposedByALateOrderConfirmsNothing` |
 | crdb#81561, crdb#81764: a lease goes to a replica that needs a snapshot | Each replica asks for its own lease, and one that lags gets none. `ElectionTest.aTransferWaitsForItsTargetToCatchUp`; seeds must count `readers_dropped`. |
 | etcd#20418, etcd#21399: a reused read-index id confirms a deposed leader | `ElectionTest.oldRepliesDoNotConfirmANewRound`. A lease's ticket holds its own time of asking, salted for each start. Seeds mix pauses with late and repeated messages. |
-| tikv#16429, tikv#10017: a sleeping follower never campaigns | Groups do not sleep. `FaultScenarioTest.anIdleRangeOutlivesItsLeaderWithoutFailingAQuery` |
+| tikv#16429, tikv#10017: a sleeping follower never campaigns | An idle group only ticks less often, and only while every peer is heard from. `FaultScenarioTest.anIdleRangeOutlivesItsLeaderWithoutFailingAQuery` |
 | crdb#10023, crdb#10703: a retry applies twice, or a success is reported as a failure | `RebalancingScenarioTest.aRetryAfterItsHomeHasSplitAndMovedDoesNotApplyAgain`; `HomeStateTest`; seeds: `receipts` |
 
 ## Disks

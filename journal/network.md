@@ -47,4 +47,4 @@ fallen behind could then send faster than it read replies, so replies get sixtee
 
 Jazzer ran 10.7 million inputs through the frame decoder and the message parser in 8 minutes, in a 256 MB heap, whole and
 in pieces. It found no crash, hang or difference between the two. Its inputs are at most 4 KB, so it says nothing of the
-memory that a 16 MiB frame of tiny fields takes once parsed.
+memory that a 16 MiB frame of tiny fields takes once parsed; [review.md](review.md) covers that.

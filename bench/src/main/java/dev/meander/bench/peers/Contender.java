@@ -14,6 +14,7 @@ interface Contender {
     /** An item at a position: a row of an answer, or where a move takes it. */
     record Spot(String id, double lat, double lon) {}
 
+    @SuppressWarnings("ArrayRecordComponent") // never compared
     record Move(Spot to, byte[] value) {}
 
     /** One thread's line to the system. Everything in a call is sent before any reply is awaited. */

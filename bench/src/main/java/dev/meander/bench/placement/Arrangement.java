@@ -35,7 +35,7 @@ record Arrangement(ModelCluster cluster, Function<Range, List<Long>> holders) {
     }
 
     private static Arrangement stretches(ModelCluster cluster, ObjIntConsumer<List<Range>> order) {
-        Map<Range, List<Long>> holders = new IdentityHashMap<>();
+        IdentityHashMap<Range, List<Long>> holders = new IdentityHashMap<>();
         int perZone = cluster.servers().size() / 3;
         for (int zone = 0; zone < 3; zone++) {
             List<Range> ranges = new ArrayList<>(cluster.ranges(Span.GROUND));

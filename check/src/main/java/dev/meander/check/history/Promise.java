@@ -2,15 +2,17 @@ package dev.meander.check.history;
 
 /** The five promises, in their documented order. */
 public enum Promise {
-    DURABLE("Durable: an acknowledged write survives, and applies once"),
-    EXACT("Exact: everything inside the radius, nothing outside, nothing twice"),
-    MOVES("Moves: at the old place or the new one, never both and never neither"),
-    WHOLE("Whole or nothing: through rebalancing and lost majorities"),
-    LOCAL("Local: only servers whose ranges meet the covering");
+    DURABLE(1, "Durable: an acknowledged write survives, and applies once"),
+    EXACT(2, "Exact: everything inside the radius, nothing outside, nothing twice"),
+    MOVES(3, "Moves: at the old place or the new one, never both and never neither"),
+    WHOLE(4, "Whole or nothing: through rebalancing and lost majorities"),
+    LOCAL(5, "Local: only servers whose ranges meet the covering");
 
+    public final int number;
     public final String text;
 
-    Promise(String text) {
+    Promise(int number, String text) {
+        this.number = number;
         this.text = text;
     }
 }

@@ -65,7 +65,7 @@ public final class Verdicts {
         Tally tally = tally(promise);
         Result unbroken = tally.exercised ? Result.HELD : Result.NOT_EXERCISED;
         return new Verdict(
-                promise.ordinal() + 1,
+                promise.number,
                 promise.text,
                 tally.violations > 0 ? Result.VIOLATED : unbroken,
                 tally.violations,

@@ -8,11 +8,11 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.WireSpan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Records the cluster's status a few times a second. */
 public final class Watcher implements AutoCloseable {
@@ -50,12 +50,12 @@ public final class Watcher implements AutoCloseable {
 
     /** Waits for a status in which every range serves. */
     public Optional<Layout> awaitLayout() {
-        AtomicReference<Optional<ClusterStatus>> last = new AtomicReference<>(Optional.empty());
+        List<ClusterStatus> serving = new ArrayList<>();
         Tasks.eventually(() -> {
-            last.set(look().filter(ClusterStatus::getServing));
-            return last.get().isPresent();
+            look().filter(ClusterStatus::getServing).ifPresent(serving::add);
+            return !serving.isEmpty();
         });
-        return last.get().map(this::layout);
+        return serving.stream().findFirst().map(this::layout);
     }
 
     /** Whether these servers are up, and every range has all its replicas. */

@@ -25,6 +25,7 @@ final class Retention {
         this.state = replica.state();
     }
 
+    @SuppressWarnings("ReferenceEquality") // the very same state
     void tick(long nowNanos, long complete) {
         if (state != replica.state()) {
             // A merge has brought in notes whose numbers were counted elsewhere.

@@ -1,0 +1,33 @@
+# What a reading found that the seeds did not
+
+The simulator's clients are well behaved, its values are small and its work takes no time. So the server, storage and
+network were read for what lies outside that: sizes, queues, odd requests and rare orders of events. The reading found no
+way to lose an acknowledged write or give a wrong answer. What it found were missing bounds.
+
+| Fault | How it showed | Fix | Test |
+|---|---|---|---|
+| A snapshot's last piece held all of a home's pending changes, values included. Past 16 MiB no frame could hold it, so the home could not be copied, and each try closed the link that all ranges share. | 20 writes of 1 MB while their ground is paused, then a move of the home | Pending changes travel in pieces, like rows. The simulator now fails on any message over 16 MiB. | `LargeValueScenarioTest` |
+| A follower that could not apply, while loading a range or behind on checkpoints, still synced and acknowledged the log. Its leader's window never closed, so the log grew in memory and every checkpoint wrote all of it again. | 84 MB went to such a follower for 40 writes of 1 MB | Past 4 MiB unapplied, or with checkpoints backed up, it withholds acknowledgements. The same run sends 32 MB for two ranges, and then nothing. | `LargeValueScenarioTest` |
+| A write's unknown fields were logged with it, and counted in no limit. | 2 MiB of padding was saved | The whole write is measured. | `BadRequestTest` |
+| A stamp could lead the version clock by a century, and the next by another. About 2,900 writes would overflow it. | 100 writes took versions past 2^53 | Past the year 2200, a stamp may lead by a minute. `folded` is bounded too. | `BadRequestTest` |
+| Lists in a request had no bound, and a request runs without a break. Spans cost their number squared. | 100,000 layers, spans, places or writes were taken | `RequestLimits` | `BadRequestTest` |
+| One frame could hold 8 million empty submessages, several hundred MB once decoded. | By reading | Frames over 500 KB are walked first, and refused past 250,000 parts. | `NettyRuntimeTest` |
+| Connections had no bound. Out of descriptors, a server cannot open its next run, and halts. | By reading | `Occupancy` | `NettyRuntimeTest` |
+| A reply could pass 16 MiB: a query's notes, or a page of a home with many large items on their way. That closed the link. | By reading | The page lists the rest as places. Any other such reply becomes `too_large`. | `CallerTest`; none for the page |
+
+## Choices
+
+- **Withholding acknowledgements, not dropping appends.** A follower that drops an append is probed, answers a heartbeat,
+  and is sent the whole 8 MiB window again, five times a second. Withholding needs no new message, and cannot deadlock,
+  since only committed entries count as unapplied and applying those needs no peer.
+- **Counting parts, not limiting frames by sender.** Without credentials every link is a peer's, and a layout's honest
+  4 MB would already allow 2 million parts.
+
+A wrong guess: that extreme keys, radii or counts would throw on the loop. 12,000 requests drawn from edge values all got
+replies before any fix, and that test stays.
+
+## Left as it is
+
+- A server keeps a mark for every range that has ever left it, and never drops one.
+- A replica's id holds 23 bits of its range's generation, so the order of two ids breaks after 8 million changes of one range.
+- Unfinished frames are bounded for each link, not in total.
