@@ -2,17 +2,20 @@
 
 The simulator's clients are well behaved, its values are small and its work takes no time. So the server, storage and
 network were read for what lies outside that: sizes, queues, odd requests and rare orders of events. The reading found no
-way to lose an acknowledged write or give a wrong answer. What it found were missing bounds.
+wrong answer, and no fault in the leases, the checkpoints or the receipts. It found two faults where modules meet, and
+missing bounds.
 
 | Fault | How it showed | Fix | Test |
 |---|---|---|---|
+| **Any failure on a disk thread made the server set its data aside and start empty.** Storage told damage from other causes, and the launcher ignored the difference. A cause that all replicas share, such as too many open files or a bug in loading a range, would have emptied them all. | A sound server that could not open its next run gave up its folder | Only damage does that; anything else halts the server. | `ServerCommandTest` |
+| The control range raised a server's revision by one, where its leader proposed a large step. A server that has moved raises its own by one too, and maps then ignored that it was draining or gone. | A map kept a written-off server as active | The proposed revision is kept. | `ControlStateTest` |
 | A snapshot's last piece held all of a home's pending changes, values included. Past 16 MiB no frame could hold it, so the home could not be copied, and each try closed the link that all ranges share. | 20 writes of 1 MB while their ground is paused, then a move of the home | Pending changes travel in pieces, like rows. The simulator now fails on any message over 16 MiB. | `LargeValueScenarioTest` |
 | A follower that could not apply, while loading a range or behind on checkpoints, still synced and acknowledged the log. Its leader's window never closed, so the log grew in memory and every checkpoint wrote all of it again. | 84 MB went to such a follower for 40 writes of 1 MB | Past 4 MiB unapplied, or with checkpoints backed up, it withholds acknowledgements. The same run sends 32 MB for two ranges, and then nothing. | `LargeValueScenarioTest` |
 | A write's unknown fields were logged with it, and counted in no limit. | 2 MiB of padding was saved | The whole write is measured. | `BadRequestTest` |
 | A stamp could lead the version clock by a century, and the next by another. About 2,900 writes would overflow it. | 100 writes took versions past 2^53 | Past the year 2200, a stamp may lead by a minute. `folded` is bounded too. | `BadRequestTest` |
 | Lists in a request had no bound, and a request runs without a break. Spans cost their number squared. | 100,000 layers, spans, places or writes were taken | `RequestLimits` | `BadRequestTest` |
 | One frame could hold 8 million empty submessages, several hundred MB once decoded. | By reading | Frames over 500 KB are walked first, and refused past 250,000 parts. | `NettyRuntimeTest` |
-| Connections had no bound. Out of descriptors, a server cannot open its next run, and halts. | By reading | `Occupancy` | `NettyRuntimeTest` |
+| Connections had no bound. Out of descriptors, a server cannot open its next run. | By reading | `Occupancy` | `NettyRuntimeTest` |
 | A reply could pass 16 MiB: a query's notes, or a page of a home with many large items on their way. That closed the link. | By reading | The page lists the rest as places. Any other such reply becomes `too_large`. | `CallerTest`; none for the page |
 
 ## Choices
@@ -25,6 +28,9 @@ way to lose an acknowledged write or give a wrong answer. What it found were mis
 
 A wrong guess: that extreme keys, radii or counts would throw on the loop. 12,000 requests drawn from edge values all got
 replies before any fix, and that test stays.
+
+Three real servers with heaps of 1 GB then took 2,400 values of 1 MiB, from up to four importers at once, with one
+server paused for 6 s midway. No import failed.
 
 ## Left as it is
 

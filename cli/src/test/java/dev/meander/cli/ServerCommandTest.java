@@ -72,6 +72,31 @@ class ServerCommandTest {
         assertEnds(server("twice", "--init", "--listen=" + freeAddress()), "twice", "in use");
     }
 
+    @Test
+    void aFailureThatSaysNothingAgainstTheDataHaltsTheServerAndKeepsIt() throws IOException, InterruptedException {
+        String address = freeAddress();
+        String join = "--join=" + address;
+        String[] options = {"--listen=" + address, "--init", "--set=replicas.min=1"};
+        Process server = server("a", options);
+        meander("status", "--wait=90", join).ok();
+        meander("put", "x", 1, 2, "kept", join).ok();
+
+        // The next run cannot be opened, as when the process is out of file descriptors.
+        Path runs = dir.resolve("a/data/runs");
+        Path away = Files.move(runs, dir.resolve("away"));
+        meander("put", "y", 1, 2, "--timeout=2", join);
+        while (server.isAlive() && Files.notExists(dir.resolve("a/set-aside-1"))) {
+            Thread.sleep(100);
+        }
+        assertThat(dir.resolve("a/set-aside-1")).doesNotExist();
+        assertThat(server.exitValue()).isOne();
+
+        Files.move(away, runs);
+        server("a", options);
+        meander("status", "--wait=90", join).ok();
+        assertThat(meander("get", "x", "--raw", join).ok().out()).isEqualTo("kept");
+    }
+
     private void assertEnds(Process server, String name, String saying) throws InterruptedException {
         assertThat(server.waitFor(60, TimeUnit.SECONDS)).isTrue();
         assertThat(server.exitValue()).isNotZero();

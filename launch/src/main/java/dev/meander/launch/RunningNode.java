@@ -38,23 +38,28 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     final NettyRuntime runtime;
     final CompletableFuture<End> ended = new CompletableFuture<>();
+    private final Consumer<Throwable> crash;
     private @Nullable FileDisk disk;
     private volatile @Nullable Node node;
 
     RunningNode(Security security, Consumer<Throwable> crash) {
-        runtime = NettyRuntime.start("server", security, failure -> {
-            if (failure instanceof DamagedDiskException) {
-                rebuild(Messages.of(failure));
-            } else if (!ended.isDone()) {
-                crash.accept(failure);
-            }
-        });
+        this.crash = crash;
+        runtime = NettyRuntime.start("server", security, this::failed);
+    }
+
+    /** Only damage gives the data up. Any other cause, a bug or a lack of descriptors, may strike every replica. */
+    private void failed(Throwable failure) {
+        if (failure instanceof DamagedDiskException) {
+            rebuild(Messages.of(failure));
+        } else if (!ended.isDone()) {
+            crash.accept(failure);
+        }
     }
 
     /** False if its life ended before it could listen. */
     boolean start(NodeConfig config, Path dir) throws IOException {
         try {
-            FileDisk opened = FileDisk.open(dir, runtime, failure -> rebuild("the disk failed: " + failure));
+            FileDisk opened = FileDisk.open(dir, runtime, this::failed);
             disk = opened;
             CompletableFuture<Void> started = CompletableFuture.runAsync(
                     () -> {

@@ -32,7 +32,8 @@ public final class ControlState implements RangeState {
         Server old = roster.getOrDefault(command.getEnroll().getId(), Server.getDefaultInstance());
         if (old.getState() != Server.State.GONE) {
             put(command.getEnroll().toBuilder()
-                    .setRevision(old.getRevision() + 1)
+                    .setRevision(
+                            Math.max(old.getRevision() + 1, command.getEnroll().getRevision()))
                     .build());
         }
         return null;
