@@ -94,6 +94,9 @@ final class Controller {
                             .addServers(listed)
                             .addAllServers(roster.some(INTRODUCTIONS)));
         } else if (!roster.admit(server)) {
+            if (!roster.hasHeardFrom(server.getName())) {
+                return failed(Failure.Code.UNAVAILABLE, "not yet sure that the last " + server.getName() + " is gone");
+            }
             return failed(
                     Failure.Code.CONFLICT,
                     "a running server is already named " + server.getName() + "; stop it, or use another name");

@@ -117,6 +117,13 @@ final class Roster {
                 .count();
     }
 
+    /** A new leader gives every server time to report, which says nothing of whether it runs. */
+    boolean hasHeardFrom(String name) {
+        Server holder = named(name);
+        Member member = holder == null ? null : members.get(holder.getId());
+        return member != null && member.heard;
+    }
+
     /** Every server that was ever listed, also those that are gone. */
     List<ServerState> states() {
         long now = host.loop().nanos();
