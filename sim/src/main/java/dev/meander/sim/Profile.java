@@ -34,6 +34,7 @@ record Profile(
         List<Fault> faults,
         long faultGapNanos,
         long longestFaultNanos,
+        long restNanos,
         boolean formFirst,
         long durationNanos) {
 
@@ -43,6 +44,8 @@ record Profile(
         if (faults.contains(Fault.AMBUSH) || world.chance(faultShare)) {
             faults.addAll(Collections.nCopies(3, Fault.AMBUSH));
         }
+        // Many short faults amid quick changes reach other states than a few long ones, which mostly stop all work.
+        boolean frenzy = world.chance(0.3);
         return new Profile(
                 world.pick(List.of(3, 4, 4, 5, 6, 6, 7)),
                 world.pick(List.of(0, 3, 3)),
@@ -52,12 +55,13 @@ record Profile(
                 world.between(100 * MICROS, 20 * MILLIS),
                 world.chance(0.8) ? 4 << 20 : (int) world.between(64 << 10, 1 << 20),
                 some(world, Meddler.Kind.values(), 0.7),
-                world.between(30 * MILLIS, 2 * SECONDS),
+                frenzy ? world.between(5 * MILLIS, 60 * MILLIS) : world.between(30 * MILLIS, 2 * SECONDS),
                 faults,
-                world.between(100 * MILLIS, 3 * SECONDS),
-                world.between(500 * MILLIS, 15 * SECONDS),
+                frenzy ? world.between(40 * MILLIS, 400 * MILLIS) : world.between(100 * MILLIS, 3 * SECONDS),
+                frenzy ? world.between(50 * MILLIS, 2 * SECONDS) : world.between(500 * MILLIS, 15 * SECONDS),
+                frenzy ? world.between(15 * MILLIS, 100 * MILLIS) : world.between(60 * MILLIS, 500 * MILLIS),
                 world.chance(0.85),
-                world.between(8 * SECONDS, 30 * SECONDS));
+                frenzy ? world.between(4 * SECONDS, 12 * SECONDS) : world.between(8 * SECONDS, 30 * SECONDS));
     }
 
     private static <T> List<T> some(World world, T[] all, double share) {

@@ -77,7 +77,10 @@ public final class Simulation {
             routing.start();
         }
         Workload workload = new Workload(
-                world, List.copyOf(cluster.clients), profile.settings().containsKey(Setting.MEMORY_MB.key));
+                world,
+                List.copyOf(cluster.clients),
+                profile.restNanos(),
+                profile.settings().containsKey(Setting.MEMORY_MB.key));
         Meddler meddler = new Meddler(cluster, profile.orders(), workload::groundKey, profile.orderGapNanos());
         Nemesis nemesis = new Nemesis(cluster, meddler, workload.towns(), profile.longestFaultNanos());
         workload.start();

@@ -297,16 +297,18 @@ public final class Nemesis {
     }
 
     private void lostMajority() {
-        meddler.stop();
         calm();
+        meddler.stop();
         new MajorityCheck(cluster, world.pick(towns).place()).run();
         meddler.start();
     }
 
     private void calm() {
+        meddler.stop();
         repairAll();
         // A pause inside a task, or a slow sync, may have only just begun.
         world.runFor(3 * SECONDS);
         cluster.await("full replication", 120, cluster::fullyReplicated);
+        meddler.start();
     }
 }

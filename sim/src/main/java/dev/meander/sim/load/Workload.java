@@ -40,14 +40,14 @@ public final class Workload {
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
-    public Workload(World world, List<SimClient> clients, boolean largeValues) {
+    public Workload(World world, List<SimClient> clients, long restNanos, boolean largeValues) {
         this.world = world;
         this.clients = clients;
         this.towns = Stream.generate(() -> Town.random(world))
                 .limit(world.between(1, 3))
                 .toList();
         this.maxPadding = largeValues ? 60_000 : 100;
-        this.restNanos = world.between(60 * MILLIS, 500 * MILLIS);
+        this.restNanos = restNanos;
         populate(new ArrayList<>(), "s", world.between(5, largeValues ? 120 : 250));
         populate(bouncers, "b", world.between(1, 16));
         populate(drifters, "d", world.between(1, 16));
