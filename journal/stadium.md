@@ -28,14 +28,19 @@ half busy. The crowd builds over 10 s, stays until second 70, and takes 40% of b
   --stadium=cell --stadium-at 10 --stadium-until 70 --stadium-queries 40 --timeline
 ```
 
-| | Cell (bd21762) | Point (0b60a00) | Point again | Cell at once, 40% writes |
-|---|---|---|---|---|
-| Busiest loop's processor time / mean, worst sample | 1.63 | 1.53 | 1.67 | 1.71 |
-| Ground ranges before, at most, after | 62, 67, 62 | 62, 69, 62 | 62, 68, 62 | 62, 69, not run |
-| Stadium p99 while it spreads, ms: median second, worst | 27, 80 | 14, 106 | 22, 55 | 40, 147 |
-| The same once settled | 17, 77 | 28, 77 | 29, 121 | 49, 60 (3 s only) |
-| Answers checked, wrong | 22,983, 0 | 22,033, 0 | 23,337, 0 | 9,727, 0 |
-| Failed operations | 0 | **103,529** | 0 | 0 |
+The p99 is that of the searches at the stadium, in the median second and in the worst.
+
+| Run | Busiest loop / mean, worst sample | Ranges before, at most, after | p99 while it spreads, ms | p99 once settled | Checked, none wrong | Failed |
+|---|---|---|---|---|---|---|
+| Cell, bd21762 | 1.63 | 62, 67, 62 | 27, 80 | 17, 77 | 22,983 | 0 |
+| Point, 0b60a00 | 1.53 | 62, 69, 62 | 14, 106 | 28, 77 | 22,033 | **103,529** |
+| Point again | 1.67 | 62, 68, 62 | 22, 55 | 29, 121 | 23,337 | 0 |
+| Cell at once, 40% writes, 48 s | 1.71 | 62, 69, not run | 40, 147 | not run | 9,727 | 0 |
+| Cell, ef33b78 | 1.58 | 62, 68, 62 | 14, timeout | 27, timeout | 22,887 | **14,739** |
+| Cell again, 76 s | not sampled | 62, not sampled, 62 | 10, 28 | 14, 80 | 14,733 | 0 |
+
+Two earlier runs, on the versions in the table above, are left out of it: one was killed part-way with failing
+queries, and one at 14,000 operations a second had no failure after its warm-up.
 
 - With the crowd arriving at once, the first split came 5 s after it, and within a second of the range passing its
   limit. `StadiumScenarioTest` holds that to 5 s.
@@ -44,7 +49,8 @@ half busy. The crowd builds over 10 s, stays until second 70, and takes 40% of b
   out fixed costs, so it overstates the imbalance.
 - **The latency target is not shown.** Calm p99 on this machine swung between 3 and 56 ms from second to second, which
   is more than the factor of two in question. It needs a quiet machine.
-- **The failed queries** began about 40 s after the crowd had left, with no split or move in progress, as the machine's
-  load reached 62. The load generator fell behind, the servers' processor time fell, and the errors were "earlier
-  answers have not been read" and "replies do not reach back to the start of the search". That points at a starved
-  client that does not recover, but the cause was not established.
+- **Two runs had failed queries**, for 10-15 s each: one 40 s after the crowd had left, with no move in progress, and
+  one while pieces were moving. Both times the machine's load rose to about 60, the processor time of all twelve servers
+  fell by half, and they refused with "earlier answers have not been read". In a clean run each of the three client
+  threads was running or waiting for a core 70-80% of the time. That points at a starved load generator, but does not prove it.
+- 70 s of large scans (`bench verify`), which once kept ranges moving, now moves none.
