@@ -19,4 +19,17 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- The tests' servers do not live long enough to repay the optimizing compiler. -->
+            <MEANDER_SERVER_OPTS>-XX:TieredStopAtLevel=1</MEANDER_SERVER_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

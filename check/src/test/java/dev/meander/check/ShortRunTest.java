@@ -1,0 +1,48 @@
+package dev.meander.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class ShortRunTest {
+    private record Result(int status, JsonNode json) {}
+
+    @Test
+    void realProcessesKeepEveryPromiseAndADoctoredRecordDoesNot(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws IOException {
+        Result run = check("--dir=" + dir, "--duration=0", "--rate=300", "--faults=kill-all,wipe,majority-killed,freeze-others");
+        assertThat(run.status).as(run.json.toPrettyString()).isZero();
+        assertThat(run.json.findValuesAsString("result")).as(run.json.toPrettyString()).hasSize(5).containsOnly("HELD");
+
+        // Said to be refused, these writes must not be in the answers that they are in.
+        Path record = dir.resolve("history.jsonl");
+        List<String> lines = Files.readAllLines(record).stream()
+                .map(line -> line.contains("\"Write\"") && line.contains("/resident")
+                        ? line.replace("\"outcome\":\"ok\"", "\"outcome\":\"unavailable\"")
+                        : line)
+                .toList();
+        Files.write(record, lines);
+        Result doctored = check("--history=" + record);
+        assertThat(doctored.status).isOne();
+        assertThat(doctored.json.at("/promises/3/result").asString()).isEqualTo("VIOLATED");
+    }
+
+    private static Result check(String... args) {
+        StringWriter out = new StringWriter();
+        String[] all = Stream.concat(Stream.of("--json"), Stream.of(args)).toArray(String[]::new);
+        int status = new CommandLine(new CheckCommand()).setOut(new PrintWriter(out)).execute(all);
+        return new Result(status, new JsonMapper().readTree(out.toString()));
+    }
+}

@@ -1,0 +1,125 @@
+package dev.meander.check.judge;
+
+import static dev.meander.check.history.Promise.LOCAL;
+import static dev.meander.check.history.Promise.WHOLE;
+import static dev.meander.check.judge.Story.FAR;
+import static dev.meander.check.judge.Story.HERE;
+import static dev.meander.check.judge.Story.call;
+import static dev.meander.check.judge.Story.ended;
+import static dev.meander.check.judge.Story.layout;
+import static dev.meander.check.judge.Story.nanos;
+import static dev.meander.check.judge.Story.ok;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.check.history.Cells;
+import dev.meander.check.history.Event;
+import dev.meander.check.history.Event.Call;
+import dev.meander.check.history.Event.Outage;
+import dev.meander.check.history.Event.Role;
+import dev.meander.check.history.Event.Route;
+import dev.meander.check.history.Place;
+import dev.meander.check.history.Promise;
+import dev.meander.check.history.Query;
+import dev.meander.check.history.Query.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Outages last from second 10 to second 30. */
+class DoctoredOutagesTest {
+    private final Story story = new Story();
+
+    @Test
+    void whatTheGuaranteesAllowPasses() {
+        outage(WHOLE, "n1", "n2");
+        story.read(at(HERE), ok(11, 12));
+        story.write("a", HERE, ended(11, 14, Event.UNKNOWN), 0);
+        story.read(at(HERE), probe(Event.UNAVAILABLE, "range 11 has no majority"));
+        story.write("b", HERE, probe(Event.UNAVAILABLE, ""), 0);
+        story.read(at(FAR), probe(Event.OK, ""));
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void anAnswerWithoutAMajority() {
+        outage(WHOLE, "n1", "n2");
+        story.read(at(HERE), ok(16, 17));
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void aFailureThatNamesAnotherRange() {
+        outage(WHOLE, "n1", "n2");
+        story.read(at(HERE), probe(Event.UNAVAILABLE, "range 22 has no majority"));
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void aWriteSavedWithoutAMajority() {
+        outage(WHOLE, "n1", "n2");
+        story.write("a", HERE, ok(16, 17), 1);
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void aWriteLeftInDoubtAfterFiveSeconds() {
+        outage(WHOLE, "n1", "n2");
+        story.write("a", HERE, probe(Event.UNKNOWN, ""), 0);
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void otherGroundThatFails() {
+        outage(WHOLE, "n1", "n2");
+        story.read(at(FAR), probe(Event.UNAVAILABLE, ""));
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void aSearchThatNeedsAFrozenStranger() {
+        outage(LOCAL, "n4", "n5", "n6");
+        story.read(at(HERE), probe(Event.UNAVAILABLE, ""));
+        assertThat(story.broken()).containsExactly(LOCAL);
+    }
+
+    @Test
+    void aSearchMayAskEveryReplica() {
+        traced(List.of("n1", "n2", "n3"), HERE);
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void aSearchThatAsksAStranger() {
+        traced(List.of("n1", "n4"), HERE);
+        assertThat(story.broken()).containsExactly(LOCAL);
+    }
+
+    @Test
+    void aCoveringThatIsStretchedToExcuseIt() {
+        traced(List.of("n4"), FAR);
+        assertThat(story.broken()).containsExactly(LOCAL);
+    }
+
+    @Test
+    void anEmptyRecordProvesNothing() {
+        assertThat(Judge.judge(List.of()).all()).hasSize(5).allMatch(verdict -> verdict.result() == Verdicts.Result.NOT_EXERCISED);
+    }
+
+    private void outage(Promise promise, String... servers) {
+        story.events.add(new Outage(promise, List.of(servers), nanos(10), nanos(30), layout(9, 0), layout(32, 0)));
+    }
+
+    private void traced(List<String> servers, Place covered) {
+        for (int second = 0; second < 30; second++) {
+            story.events.add(layout(second, 0));
+        }
+        story.read(at(HERE), ok(15, 16), new Route(servers, List.of(Cells.at(covered)), 0));
+    }
+
+    private static Query at(Place place) {
+        return Query.search(Kind.CIRCLE, place, 1, List.of());
+    }
+
+    private static Call probe(String outcome, String message) {
+        return call(Role.PROBE, 16, 17, outcome, message);
+    }
+}
