@@ -13,7 +13,7 @@ class ElectionTest {
     private final Group group = Group.led(3, voters(1, 2, 3));
 
     @Test
-    void aSoleVoterLeadsAsSoonAsItsTermIsSynced() {
+    void aSoleVoterLeadsAndCommitsOnlyAfterItsSyncs() {
         Group sole = new Group(2, withLearner(voters(1), 2), 1);
         sole.replica(1).diskStalled = true;
         assertThat(sole.write(1)).isZero();
@@ -22,6 +22,13 @@ class ElectionTest {
         sole.replica(1).diskStalled = false;
         sole.settle();
         assertThat(sole.write(1)).isEqualTo(sole.raft(2).commit());
+
+        sole.replica(1).diskStalled = true;
+        long unsynced = sole.write(1);
+        assertThat(sole.raft(1).commit()).isLessThan(unsynced);
+        sole.replica(1).diskStalled = false;
+        sole.settle();
+        assertThat(sole.raft(2).commit()).isEqualTo(unsynced);
     }
 
     @Test
