@@ -77,7 +77,7 @@ final class Sockets {
     }
 
     static void close(Channel channel) {
-        channel.close();
+        var unused = channel.close();
     }
 
     private interface Options {

@@ -85,7 +85,7 @@ public final class Node {
         this.reads = new QueryQueue(shared, replicas);
         this.queries = new QueryService(shared, replicas, reads);
         this.steps = new StepService(shared, replicas);
-        this.writes = new WriteService(shared, replicas, steps);
+        this.writes = new WriteService(shared, replicas, steps, reads::isCrowdedOut);
         this.locator = new LocateService(replicas, reads);
         this.host = new NodeHost(config, shared, replicas, stopping);
         this.cluster = new ClusterService(host);

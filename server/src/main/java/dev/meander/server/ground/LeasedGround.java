@@ -27,6 +27,7 @@ final class LeasedGround implements Ground {
     private final List<Span> asked;
     private final List<Replica> used = new ArrayList<>(4);
     private boolean metColdRange;
+    private boolean metGap;
 
     LeasedGround(Replicas replicas, QueryRequest request, long nowNanos) {
         this.replicas = replicas;
@@ -51,8 +52,19 @@ final class LeasedGround implements Ground {
         return metColdRange;
     }
 
+    /** Whether the search wanted any ground that this server could not give it. */
+    boolean metGap() {
+        return metGap;
+    }
+
     @Override
     public @Nullable Part ceiling(Key key, Key limit) {
+        Part part = firstLeased(key, limit);
+        metGap |= key.isBefore(part == null ? limit : part.span().start());
+        return part;
+    }
+
+    private @Nullable Part firstLeased(Key key, Key limit) {
         for (Span span : asked) {
             Key from = Key.max(key, span.start());
             Key to = Key.min(limit, span.end());

@@ -15,11 +15,15 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives reads their turns on the loop: in short slices, so that applying the log always comes first; refusing at once
+ * Gives reads their turns on the loop: in slices, so that neither they nor the log can starve the other; refusing at once
  * what would wait too long; and holding a read while a cold range that it needs is loaded or its link is full.
  */
 public final class QueryQueue {
     private static final long SLICE_NANOS = 500_000;
+    private static final long MAX_SLICE_NANOS = 20_000_000;
+    /** Reads that get this share of the loop, in percent, have only each other to blame for their backlog. */
+    private static final int AMPLE_LOAD = 75;
+
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
     private static final long MAX_WAIT_NANOS = 1_000_000_000;
     private static final int MAX_WAITING = 20_000;
@@ -39,6 +43,7 @@ public final class QueryQueue {
     private final Rate busyNanos;
     private double meanNanos = 20_000;
     private boolean scheduled;
+    private long scheduledNanos;
     private boolean unparkScheduled;
 
     public QueryQueue(Services services, Replicas replicas) {
@@ -50,17 +55,24 @@ public final class QueryQueue {
 
     public void submit(Read read, Caller caller) {
         long now = loop.nanos();
-        // The estimate alone would refuse a burst just because the first reads after a start are slow.
-        boolean behind = !ready.isEmpty()
-                && ready.size() * meanNanos > MAX_BACKLOG_NANOS
-                && now - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
-        if (behind || ready.size() + parked.size() >= MAX_WAITING) {
+        if (isBehind() || ready.size() + parked.size() >= MAX_WAITING) {
             services.counters().count(QUERIES_OVERLOADED);
             caller.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
             return;
         }
         ready.add(new Waiting(read, caller, now));
         runSoon();
+    }
+
+    /** Whether reads are being refused while other work takes much of the loop. Writes must then be refused too. */
+    public boolean isCrowdedOut() {
+        return isBehind() && load() < AMPLE_LOAD;
+    }
+
+    private boolean isBehind() {
+        // The estimate alone would refuse a burst just because the first reads after a start are slow.
+        return ready.size() * meanNanos > MAX_BACKLOG_NANOS
+                && loop.nanos() - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
     }
 
     /** The share of its time that the loop spends on reads, 0 to 100. */
@@ -99,6 +111,7 @@ public final class QueryQueue {
     private void runSoon() {
         if (!scheduled && !ready.isEmpty()) {
             scheduled = true;
+            scheduledNanos = loop.nanos();
             loop.execute(this::runSlice);
         }
     }
@@ -106,7 +119,9 @@ public final class QueryQueue {
     private void runSlice() {
         long start = loop.nanos();
         long now = start;
-        while (!ready.isEmpty() && now - start < SLICE_NANOS) {
+        // As long as the other work that it waited for: under overload that grows, and would starve a fixed slice.
+        long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, MAX_SLICE_NANOS);
+        while (!ready.isEmpty() && now - start < slice) {
             Waiting next = ready.remove();
             long waited = now - next.arrivedNanos;
             if (!next.caller.link().writable()) {

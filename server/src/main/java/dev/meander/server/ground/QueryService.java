@@ -42,6 +42,9 @@ public final class QueryService {
     /** The share of the retention that a window may use; the rest covers the difference between clocks' rates. */
     private static final double USABLE_RETENTION = 0.9;
 
+    /** What a client asks for when it expects no other reply. */
+    private static final long SOLE_WINDOW = 1;
+
     private final Services services;
     private final Replicas replicas;
     private final QueryQueue queue;
@@ -95,7 +98,9 @@ public final class QueryService {
         }
         Area searched =
                 area instanceof Circle circle && radius < circle.radiusMeters() ? circle.withRadius(radius) : area;
-        if (request.getWindowMicros() > 0) {
+        // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
+        boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
+        if (request.getWindowMicros() > 0 && !whole) {
             long windowNanos = request.getWindowMicros() * 1000 + waitedNanos;
             for (Replica replica : ground.used()) {
                 if (windowNanos > replica.retentionNanos() * USABLE_RETENTION) {

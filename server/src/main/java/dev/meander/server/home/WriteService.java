@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,16 +46,18 @@ public final class WriteService {
     private final Services services;
     private final Replicas replicas;
     private final GroundCaller ground;
-    private final long maxPending;
+    private final BooleanSupplier crowdsOutReads;
+    private final WriteLimit limit;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
     private long pending;
     private long pendingBytes;
 
-    public WriteService(Services services, Replicas replicas, StepService steps) {
+    public WriteService(Services services, Replicas replicas, StepService steps, BooleanSupplier crowdsOutReads) {
+        this.crowdsOutReads = crowdsOutReads;
         this.services = services;
         this.replicas = replicas;
         this.ground = new GroundCaller(services, replicas, steps);
-        this.maxPending = services.settings().get(Setting.WRITES_MAX_PENDING);
+        this.limit = new WriteLimit(services.settings().get(Setting.WRITES_MAX_PENDING));
         replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
                 .filter(HomeLeader::isCurrent)
                 .forEach(HomeLeader::proceed));
@@ -62,6 +65,7 @@ public final class WriteService {
 
     public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
         Outcomes outcomes = new Outcomes(request.getWritesCount(), reply);
+        long arrivedNanos = services.loop().nanos();
         for (int i = 0; i < request.getWritesCount(); i++) {
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
@@ -81,6 +85,9 @@ public final class WriteService {
             pending++;
             pendingBytes += bytes;
             leader.submit(new HomeLeader.Request(name, write, result -> {
+                if (!result.hasFailure()) {
+                    limit.saved(services.loop().nanos() - arrivedNanos);
+                }
                 pending--;
                 pendingBytes -= bytes;
                 outcomes.set(position, result);
@@ -90,6 +97,7 @@ public final class WriteService {
     }
 
     public void tick(long nowNanos) {
+        limit.tick(pending);
         for (HomeLeader leader : List.copyOf(leaders.values())) {
             if (!leader.isCurrent()) {
                 leaders.values().remove(leader);
@@ -144,7 +152,7 @@ public final class WriteService {
         } catch (IllegalArgumentException e) {
             return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
         }
-        if (pending >= maxPending || pendingBytes >= MAX_PENDING_BYTES) {
+        if (!limit.admits(pending) || pendingBytes >= MAX_PENDING_BYTES || crowdsOutReads.getAsBoolean()) {
             services.counters().count(WRITES_OVERLOADED);
             return Wire.failure(Failure.Code.OVERLOADED, "the server has too many writes in progress");
         }

@@ -1,0 +1,41 @@
+package dev.meander.server.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class WriteLimitTest {
+    private static final long QUICK = 5_000_000;
+    private static final long SLOW = 900_000_000;
+
+    private final WriteLimit limit = new WriteLimit(40_000);
+
+    @Test
+    void aStandingQueueLowersItAndQuickWritesRestoreIt() {
+        limit.saved(SLOW);
+        limit.tick(8000);
+        assertThat(limit.admits(7000)).isFalse();
+        ticks(SLOW, 50);
+        assertThat(limit.admits(999)).isTrue();
+        assertThat(limit.admits(1000)).isFalse();
+        ticks(QUICK, 50);
+        assertThat(limit.admits(39_999)).isTrue();
+        assertThat(limit.admits(40_000)).isFalse();
+    }
+
+    @Test
+    void aStalledRangeLeavesItAlone() {
+        limit.tick(8000);
+        limit.saved(SLOW);
+        limit.saved(QUICK);
+        limit.tick(8000);
+        assertThat(limit.admits(39_999)).isTrue();
+    }
+
+    private void ticks(long tookNanos, int count) {
+        for (int i = 0; i < count; i++) {
+            limit.saved(tookNanos);
+            limit.tick(8000);
+        }
+    }
+}
