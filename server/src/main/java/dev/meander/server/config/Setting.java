@@ -19,9 +19,9 @@ public enum Setting {
     REPLICAS_MIN("replicas.min", 3, 1, 3, "Replicas that a range needs before it serves; below 3 only for development"),
     FOLLOWER_READS("reads.followers", 1, 0, 1, "1 lets any replica answer, 0 only the leader"),
     TICK_MS("raft.tick-ms", 100, 10, 10_000, "Time between heartbeats"),
-    ELECTION_TICKS("raft.election-ticks", 6, 3, 1000, "Ticks without a leader before an election may start"),
+    ELECTION_TICKS("raft.election-ticks", 5, 3, 1000, "Ticks without a leader before an election may start"),
     LOG_KEEP_BYTES("raft.log-keep-bytes", 16 << 20, 0, 1 << 30, "Log that a range keeps for a replica that lags"),
-    LEASE_MS("lease.ms", 1600, 100, 60_000, "The term of a read lease"),
+    LEASE_MS("lease.ms", 1200, 100, 60_000, "The term of a read lease"),
     RETENTION_MS(
             "notes.retention-ms",
             30_000,
