@@ -88,13 +88,8 @@ final class RowWriter {
 
     private int copyWithoutValues(Block block, long chosen, int to) {
         int end = to;
-        byte[] rows = block.rows;
         for (long rest = chosen; rest != 0; rest &= rest - 1) {
-            int at = block.start(Long.numberOfTrailingZeros(rest));
-            int idBytes = Rows.idBytes(rows, at);
-            Rows.putHeader(buffer, end, Rows.lat(rows, at), Rows.lon(rows, at), Rows.version(rows, at), idBytes, 0);
-            System.arraycopy(rows, at + Rows.HEADER_BYTES, buffer, end + Rows.HEADER_BYTES, idBytes);
-            end += Rows.HEADER_BYTES + idBytes;
+            end += Rows.copyWithoutValue(block.rows, block.start(Long.numberOfTrailingZeros(rest)), buffer, end);
         }
         return end;
     }

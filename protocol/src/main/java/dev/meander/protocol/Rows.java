@@ -25,6 +25,19 @@ public final class Rows {
         INT.set(rows, at + 24, valueBytes << ID_BITS | idBytes);
     }
 
+    /** Returns the size of the copy. */
+    public static int copyWithoutValue(byte[] rows, int at, byte[] into, int to) {
+        int idBytes = idBytes(rows, at);
+        int last = HEADER_BYTES + idBytes - Long.BYTES;
+        // Word by word, since a call of arraycopy costs more than these few bytes do. The last word may overlap.
+        for (int i = 0; i < last; i += Long.BYTES) {
+            LONG.set(into, to + i, (long) LONG.get(rows, at + i));
+        }
+        LONG.set(into, to + last, (long) LONG.get(rows, at + last));
+        INT.set(into, to + 24, idBytes);
+        return HEADER_BYTES + idBytes;
+    }
+
     public static double lat(byte[] rows, int at) {
         return Double.longBitsToDouble((long) LONG.get(rows, at));
     }
