@@ -35,6 +35,11 @@ final class ControlCall extends Operation {
             return;
         }
         if (reply.hasControlReply()) {
+            if (reply.getControlReply().hasStatus()
+                    && !reply.getControlReply().getStatus().getCurrent()) {
+                // This server may be cut off, and another may reach the control range.
+                cluster.feed.leave(address);
+            }
             onReply.accept(reply.getControlReply());
             return;
         }
@@ -42,6 +47,10 @@ final class ControlCall extends Operation {
         MeanderException error = MeanderException.of(failure);
         boolean lost = Peers.isLost(reply);
         boolean unreachable = lost && cluster.map.position() == 0 && cluster.loop.nanos() - startNanos > ATTEMPT_NANOS;
+        if (error.code() == ErrorCode.UNAVAILABLE) {
+            // Also when the time is up, or every later call would wait for the same server.
+            cluster.feed.leave(address);
+        }
         if (error.code() != ErrorCode.UNAVAILABLE || nanosLeft() <= 0 || unreachable) {
             fail(
                     lost
@@ -49,7 +58,6 @@ final class ControlCall extends Operation {
                             : error);
             return;
         }
-        cluster.feed.leave(address);
         wakeBy(Math.min(backOff(), cluster.loop.nanos() + nanosLeft() / 2));
     }
 }

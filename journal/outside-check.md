@@ -1,0 +1,92 @@
+# Checking from outside
+
+The simulator and the bench were written with the system in view, and the simulator replaces sockets and disks. So
+`meander check` was written from the documents and the public API, before reading the server's logic, the client's or
+those checkers. It shares one thing with the system: S2's numbering of cells, to read the bounds of ranges.
+
+## Decisions
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| What to judge | A file, afterwards | Judging in flight cannot know the outcome of a write that overlaps, and cannot be repeated. |
+| Which model | For each item, when each state is possible | A linearizability checker would fail what the guarantees allow: during a move, new and then old. |
+| The size of the record | Each distinct copy once; answers list numbers | A run has 6 million rows of answers and 90,000 writes. |
+| Partitions | A proxy for each server, which finds the caller in `/proc` | Firewall rules need root. A server has one advertised address, so no proxy for each pair. Reading the sender from the frames would trust the system. |
+| Outages | Judged on the layouts before and after | Ranges move all the time, so the status just before may be wrong about who holds what. |
+| Speed | Closed-loop load; 2 minutes for whatever must happen in the end | The short run passes on two cores, in about 90 s. |
+
+Its weak spot: a write in doubt that no answer ever shows stays possible for ever, and may excuse a missing item. Items
+that never leave their town, under circles around the whole town, leave no such excuse. `explain` is the client's own
+word, so promise 5 also has the test with frozen servers.
+
+## Runs
+
+A shared 32-core machine with a load average of 30 to 140. Seeds 1 to 5 had all 14 faults; 5 and 6 ran with the overload fixes below.
+
+| Seed | Servers | Writes saved | Searches | Moves under a search | Splits, merges, replica moves | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 6 | 90,785 | 32,945 | 102,447 | 81, 56, 318 | 0 |
+| 2 | 6 | 99,619 | 31,662 | 53,204 | 94, 54, 336 | 0 |
+| 3 | 9 | 115,881 | 35,634 | 46,639 | 98, 60, 440 | 0 |
+| 4, at twice the rate | 6 | 165,371 | 57,500 | 144,930 | 90, 51, 307 | 0 |
+| 5 | 6 | 105,836 | 32,602 | 43,412 | 94, 53, 325 | 0 |
+| 6 | 3 | 131,428 | 36,679 | 26,149 | 56, 22, 62 | 1 |
+
+Seed 6 got no current status for two minutes, though two of three servers served. The client kept asking the one that was
+cut off: it moved on only if time was left, and took that server's own stale view for an answer. It now leaves such a server
+in both cases (`StatusTest`). No item was at risk.
+
+I expected violations of the rules that depend on time, the refusals from 5 s and the former owners. There were none.
+
+## By hand
+
+| Tried | Result |
+|---|---|
+| Three 200 MB tmpfs volumes filled one by one, under `check --cluster` | One full: writes go on. Two or three: refused in 0.1 s with the cause, no read failed. A server killed while full waits for room. All recover; no violation. |
+| The volumes filled by the cluster's own data | Refused at 90%. Deletes are refused too, so only more room helps. |
+| A folder in use; another cluster's folder, also under a known name and address | Refused with the cause; neither cluster harmed |
+| 60 HTTP callers that ask for 600,000 items and never read, then reset | The gateway's heap goes from 8 to 149 MB and back to 9; the servers' stays flat |
+| A Java client frozen amid large searches, then killed | The servers' heaps stay flat |
+| Overload | Two collapses, below |
+
+## Overload
+
+Three servers pinned to one core, which other programs also used, with 200,000 items: `bench --rate R`. Figures are
+successes a second. Capacity was 16,000 to 18,000 for the peak mix, and about 12,000 for writes alone. Single runs
+vary by a third, and runs in which the servers got under 95% of the core are left out.
+
+| | Offered | Before | After |
+|---|---|---|---|
+| Peak mix | 36,000 to 39,000 | 7,500, with 132 of 340,763 queries answered | 9,300 to 14,100, with about a quarter to a third of them |
+| Peak mix | 54,000 to 57,000 | | 10,200 to 15,000 |
+| Writes alone | 30,000 | 732, with 79% left unknown | 16,000, none unknown |
+
+**Writes starved queries.** Queries had one slice of 0.5 ms in each pass of the loop, and under overload a pass grows
+without limit. Now a slice is as long as the work that it waited for, up to 20 ms, and writes are refused while queries
+are refused and get under three quarters of the loop.
+
+**Writes timed out instead of being refused.** 40,000 in progress were more than a slow server could finish within the
+timeout, and retries added to them. `WriteLimit` lowers the limit while even the quickest write takes 300 ms. It watches
+the quickest so that waiting out one dead server's leases refuses nothing. A load of 1.5 million items ran at 74,000 and
+57,000 a second before, and at 75,000 and 94,000 after.
+
+**Waiting made queries dearer.** A profile put 45% of the time for queries in scanning notes, whose window grows with the
+wait. A whole answer needs none, and now skips the scan.
+
+A wrong guess: that refusing costs the servers much, so that a client should repeat a server's refusal by itself for
+20 ms. In alternating runs on the same servers it gave 10,700 against 11,500, so it was dropped. The first row's "after" is
+from before the third change, and the second row mixes runs with and without this one.
+
+The goal of 80% of capacity at three times the load is met for writes. For the peak mix it is missed: about 70%, and from 60% to
+90%. It should be measured again with a quiet core for each server.
+
+## Changed tests, read again
+
+| Change | As strict? |
+|---|---|
+| a3740d2, the sole voter | Stricter on leading, but it no longer showed that an entry commits only after its sync. That is back. |
+| The last assertion of `aReplicaThatAppendedItsOwnRemoval...` | Its earlier form was never committed. The rule in its name is held by the first assertion; the last asks for one leader that is not the removed replica, which is all that Raft promises. |
+| 299275b, the majority check and the bouncing scenario | Yes. It starts from a less quiet cluster, and has one more assertion. |
+| daec70f, excused reads | Stricter for slow streams, looser for the rest: any read may fail for outlasting the notes after half their retention, where the documents said 90%. The client's allowance for slow replies explains an earlier failure, and the guarantees now say so. |
+| 6a66945, ab65cbc | Yes: more clock drift, and a new row format. |
+| 5bb2b84, the large simulation | No. After a restart it waits for serving, not for full replication, and a zone is out for 20 s, not 60. It is a measurement, and no test. |
