@@ -1,0 +1,78 @@
+# The simulator
+
+## The problem
+
+The model of the move protocol has one item, two changes, and no leases, splits, merges or nearest N. The rest had been
+checked on paper. Real processes find too few orders of events a minute, and never the same one twice.
+
+## Decisions
+
+| Choice | Why, and what else was considered |
+|---|---|
+| Judge reads item by item, not by searching for a linearization | The promises are weaker than linearizability, and each is about one item. With a tag in every value, the states that a read may see follow from versions and times alone. Checking takes 4% of a run. |
+| Use only what clients see | Reading outcomes off the wire would settle unknown writes, but would trust the code under test. They are 2% of writes, and any read that sees one settles it. Runs count `check.items-owed`, about 5,000 a seed, so that a check gone empty would show. |
+| Encode and parse every message | 13% of a run. It copies reused buffers as a socket does, and gives the bytes for the fingerprint that the test of determinism compares. |
+| Pause inside a task, by running the rest of the world from within a reading of the clock | A pause between tasks can never make a reading stale, which is what a lease has to survive. |
+| Few faults a seed, and ambushes at chosen messages | With every fault on, the cluster is mostly down and nothing rare happens. |
+| Take rules out of a copy of one source file | No switch ships. The price is that `sim/mutate` must follow those lines when they change; it stops if one is gone. |
+
+A seed costs 0.3 to 0.7 s of one core, by the machine's load, for 30 simulated seconds. The profile is flat.
+
+## What it found
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| **An acknowledged write was lost.** A range took steps between proposing its freeze and applying it. Some nodes merged without them. | `missing item`, once in about 6,000 seeds | e1fa7f2. An invariant now stops a replica that would apply behind its freeze. |
+| A new leader sent snapshots only once it had committed, and could not commit until its one live follower had a snapshot. | `liveness`, 3 of the first 48 | ada815a |
+| Puts that the client folded together all reported the same version. | `versions must rise`, 16 of the first 48 | 8c7dc1f: the home leaves versions free for them |
+| A get or export showed a pending write under a version that a floor refusal then replaced. | `write applied twice`, 8 of 2,000 | c822081: the home shows it only once it has arrived |
+| A restarted replica took confirmation only from the voters of its saved descriptor. If its one live partner had joined since, the range stayed down. | `liveness`, 1 of 1,500 | ffe908d |
+| Each new control leader told a rebuilt server that its old self still ran. If leaders kept changing, the server gave up for good. | 5 of 2,500 seeds of quick changes; none in the 20,000 slower ones before | df05ed7 |
+| After an outage the client's first window could exceed a short retention. A query that outlasted the notes was retried for 4 s, and then blamed on a lost majority. | `liveness`, 2 of 400 | ff1ff9d |
+| A snapshot offered to an absent replica was still accepted after the split had made it. | The scenario of a burst of splits | bea9f6f |
+| The client allowed for clocks 2% apart, and the guarantees for 5%. | Read, not seen to fail | acf2c6d; seeds now use 5% |
+
+It also showed the planner moving the same ranges 50 times in two minutes under bursts of load: see stadium.md.
+
+Since the last of these fixes 10,500 seeds have passed. The last 4,000, on 8d682c8, held 1.45 million saved writes,
+27,600 merges, 247,000 replica moves, 12,400 chases, 17,200 leases waited out and 37 floor refusals.
+
+## Wrong guesses
+
+- Three thousand seeds without a wrong answer felt like enough. The lost write came at seed 3,032.
+- More seeds of one kind found less than one new kind of seed. After 9,000 clean runs, short faults amid quick changes
+  found a bug within 1,200. Three seeds in ten are now like that.
+- The bouncing scenario passed without one chase, because a move takes longer than the gap between two replies. It now
+  has a distant reader with tiny pages, and asserts that chases happened.
+
+Five failures were the checks' own, and these checks were corrected:
+
+| The check was | It is now |
+|---|---|
+| Any failed read in calm is a violation, but a slow stream may fail in any way. | A read may fail only by saying that it outlasted the notes, and only after half the retention. |
+| A write to a range without a majority gets `unavailable`. | Or `overloaded`, in seeds that turn `writes.max-pending` down. Both are refusals. |
+| Only a server with an old disk may give its disk up. | So may one that was drained. |
+| Before a majority is taken away, all ranges come to rest under load and random orders. | Random orders stop, and that one range must be at rest. All must still come to rest at the end. |
+| Faults were aimed by the checker's own S2 cell, which differs on the antimeridian. | They are aimed by the server's. |
+
+## Can it fail?
+
+`sim/mutate` on 5bb2b84:
+
+| Rule taken out | Seeds that caught it | Mostly as |
+|---|---|---|
+| `notes`, `chase` | 57 of 200 each | missing item |
+| `note-window` | 1 of 800 | wrong count |
+| `floor` | 1 of 200 | stale item |
+| `completion` | 29 of 200 | stale item |
+| `inherited-grants` | 3 of 200 | stale item |
+| `lease` | 33 of 200 | lost majority, stale item |
+| `freeze-wait`, `freeze-writes` | 23 and 54 of 200 | an invariant in the server |
+| `freeze-reads` | none in the first 200; a scenario does | a stale answer |
+| `sync` | 5 of 200 | liveness, stale item |
+| `old-disk` | 36 of 200 | liveness, stale item |
+| `receipts` | 125 of 200 | write applied twice |
+| `refusal` | 10 of 200 | lost majority |
+
+A frozen replica's lease normally ends before the merged range stops waiting for that same node. So `freeze-reads` matters
+only where the node is no reader of the left range, and needs its script.
