@@ -22,9 +22,13 @@ class ShortRunTest {
     @Test
     void realProcessesKeepEveryPromiseAndADoctoredRecordDoesNot(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws IOException {
-        Result run = check("--dir=" + dir, "--duration=0", "--rate=300", "--faults=kill-all,wipe,majority-killed,freeze-others");
+        Result run = check(
+                "--dir=" + dir, "--duration=0", "--rate=300", "--faults=kill-all,wipe,majority-killed,freeze-others");
         assertThat(run.status).as(run.json.toPrettyString()).isZero();
-        assertThat(run.json.findValuesAsString("result")).as(run.json.toPrettyString()).hasSize(5).containsOnly("HELD");
+        assertThat(run.json.findValuesAsString("result"))
+                .as(run.json.toPrettyString())
+                .hasSize(5)
+                .containsOnly("HELD");
 
         // Said to be refused, these writes must not be in the answers that they are in.
         Path record = dir.resolve("history.jsonl");
@@ -42,7 +46,8 @@ class ShortRunTest {
     private static Result check(String... args) {
         StringWriter out = new StringWriter();
         String[] all = Stream.concat(Stream.of("--json"), Stream.of(args)).toArray(String[]::new);
-        int status = new CommandLine(new CheckCommand()).setOut(new PrintWriter(out)).execute(all);
+        int status =
+                new CommandLine(new CheckCommand()).setOut(new PrintWriter(out)).execute(all);
         return new Result(status, new JsonMapper().readTree(out.toString()));
     }
 }

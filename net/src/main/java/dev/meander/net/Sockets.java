@@ -71,13 +71,13 @@ final class Sockets {
         return bootstrap;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failure to close.
     static void widen(Channel accepted) {
         accepted.config().setWriteBufferWaterMark(DIALLED);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failure to close.
     static void close(Channel channel) {
-        var unused = channel.close();
+        channel.close();
     }
 
     private interface Options {

@@ -49,11 +49,7 @@ public final class Raft {
         }
     }
 
-    /** Folds one persisted change into a saved state. The change may be older than the state. */
-    public static RaftState replay(RaftState saved, RaftState change) {
-        return replay(saved, List.of(change));
-    }
-
+    /** Folds persisted changes into a saved state. They may be older than the state. */
     public static RaftState replay(RaftState saved, List<RaftState> changes) {
         Replay replay = new Replay(saved);
         changes.forEach(replay::add);

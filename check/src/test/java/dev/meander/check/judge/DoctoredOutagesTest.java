@@ -101,7 +101,9 @@ class DoctoredOutagesTest {
 
     @Test
     void anEmptyRecordProvesNothing() {
-        assertThat(Judge.judge(List.of()).all()).hasSize(5).allMatch(verdict -> verdict.result() == Verdicts.Result.NOT_EXERCISED);
+        assertThat(Judge.judge(List.of()).all())
+                .hasSize(5)
+                .allMatch(verdict -> verdict.result() == Verdicts.Result.NOT_EXERCISED);
     }
 
     private void outage(Promise promise, String... servers) {

@@ -76,7 +76,8 @@ final class Story {
     }
 
     void read(Query query, Call call, Route route, Copy... shown) {
-        events.add(new Read(query, call, Arrays.stream(shown).mapToInt(this::number).toArray(), 1, 0, route));
+        events.add(new Read(
+                query, call, Arrays.stream(shown).mapToInt(this::number).toArray(), 1, 0, route));
     }
 
     private int number(Copy copy) {
