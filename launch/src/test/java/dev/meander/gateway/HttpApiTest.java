@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Item;
+import dev.meander.protocol.ItemName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -63,15 +65,24 @@ class HttpApiTest {
         List<String> expected =
                 test.get("expect").valueStream().map(JsonNode::asString).toList();
         if (layer.equals("limit-cuts-through-a-tie")) {
-            // Any of the tied items may be chosen, so the answer is judged by its distances.
-            JsonNode items = http.get(near.toString()).ok().get("items");
-            JsonNode all = http.get(near.toString().replaceFirst("limit=\\d+", "sort=distance"))
-                    .ok()
-                    .get("items");
-            assertThat(all.findValuesAsString("id")).startsWith(expected.toArray(String[]::new));
-            assertThat(items.findValuesAsString("distance_m"))
-                    .isEqualTo(all.findValuesAsString("distance_m").subList(0, expected.size()));
-            assertThat(all.findValuesAsString("id")).containsSubsequence(items.findValuesAsString("id"));
+            // The case shows one of several right answers. Ours takes tied items by key, so no layout changes it.
+            assertThat(http.get(near.toString().replaceFirst("limit=\\d+", "sort=distance"))
+                            .ids())
+                    .startsWith(expected.toArray(String[]::new));
+            JsonNode tie = test.at("/items/0");
+            List<String> chosen = test.get("items")
+                    .valueStream()
+                    .filter(item -> item.get("lat").equals(tie.get("lat"))
+                            && item.get("lon").equals(tie.get("lon")))
+                    .map(item -> item.get("id").asString())
+                    .sorted(Comparator.comparing(id -> ItemName.of(layer.getBytes(UTF_8), id.getBytes(UTF_8))
+                            .groundKey(0)))
+                    .limit(expected.size() - 1)
+                    .sorted()
+                    .toList();
+            assertThat(http.get(near.toString()).ids())
+                    .containsExactlyElementsOf(Stream.concat(Stream.of(expected.getFirst()), chosen.stream())
+                            .toList());
         } else {
             assertThat(http.get(near + "&sort=distance").ids()).isEqualTo(expected);
             assertThat(http.get(near.toString()).ids()).containsExactlyInAnyOrderElementsOf(expected);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RedisComparisonTest {
     private static final long SEED = Long.getLong("seed", 1);
     private static final int COMMANDS = Integer.getInteger("commands", 2500);
+    private static final String COUNT = " COUNT [1-9]\\d*( ANY)?";
     /** Longitude, latitude and scale: a city, the antimeridian, the far north, the origin and a continent. */
     private static final double[][] PLACES = {
         {13.4, 52.5, 1}, {179.999, -16.8, 1}, {20, 78, 1}, {0, 0, 1}, {170, 45, 100}
@@ -34,19 +35,34 @@ class RedisComparisonTest {
     void repliesMatch(Rig rig, @TempDir Path dir) throws Exception {
         try (RealRedis redis = RealRedis.start(dir)) {
             for (int version = 2; version <= 3; version++) {
-                List<String> commands =
-                        Stream.generate(this::command).limit(COMMANDS).toList();
+                List<String> commands = Stream.generate(this::command)
+                        .limit(COMMANDS)
+                        .flatMap(command -> isCounted(command)
+                                ? Stream.of(command, command.replaceFirst(COUNT, ""))
+                                : Stream.of(command))
+                        .toList();
                 List<Object> expected = replies(redis.port(), version, commands);
                 List<Object> actual = replies(rig.respPort(), version, commands);
-                for (int i = 0; i < COMMANDS; i++) {
+                for (int i = 0; i < commands.size(); i++) {
                     assertThat(comparable(commands.get(i), actual.get(i)))
                             .as("seed %d, RESP%d, command %d: %s", SEED, version, i, commands.get(i))
                             .isEqualTo(comparable(commands.get(i), expected.get(i)));
+                    if (isCounted(commands.get(i)) && actual.get(i) instanceof List<?> chosen) {
+                        // Whichever members the count lets through, each is as in Redis's answer without the count.
+                        assertThat(List.<Object>copyOf(chosen))
+                                .as("seed %d, RESP%d, command %d: %s", SEED, version, i, commands.get(i))
+                                .doesNotHaveDuplicates()
+                                .isSubsetOf((List<?>) expected.get(i + 1));
+                    }
                 }
                 assertThat(expected.stream().filter(reply -> reply instanceof List<?> list && list.size() > 3))
                         .hasSizeGreaterThan(COMMANDS / 20);
             }
         }
+    }
+
+    private static boolean isCounted(String command) {
+        return command.matches(".*" + COUNT + ".*");
     }
 
     private String command() {

@@ -1,0 +1,120 @@
+package dev.meander.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.meander.client.Item;
+import dev.meander.client.MeanderClient;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes the archive for a format version's test: a killed server's folder, and the items that it acknowledged. */
+final class SampleFolder {
+    static final int ITEMS = 204;
+    static final List<String> DELETED = List.of("b1", "b2");
+    /** The value of writes that no checkpoint holds. */
+    static final String LATE = "only in the log";
+
+    private final Map<List<String>, Item> items = new LinkedHashMap<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Takes the archive to make, an empty folder for the cluster, and its first port. */
+    public static void main(String[] args) throws IOException, InterruptedException {
+        SampleFolder sample = new SampleFolder();
+        LocalCluster cluster = LocalCluster.create(
+                Path.of(args[1]), 1, Integer.parseInt(args[2]), Map.of("range.max-items", "40"), false);
+        try {
+            cluster.start();
+            try (MeanderClient client = cluster.connect()) {
+                sample.writeEarly(client);
+            }
+            // Time for the splits, and their checkpoints.
+            Thread.sleep(3000);
+            cluster.stop();
+            cluster.configure(Map.of("checkpoint.ms", "60000", "range.max-items", "1000"));
+            cluster.start();
+            try (MeanderClient client = cluster.connect()) {
+                sample.writeLate(client);
+                System.out.println(client.status().getRangesCount() + " ranges");
+            }
+        } finally {
+            cluster.kill();
+        }
+        Files.delete(cluster.folder("n1").resolve("ballast"));
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of(args[0]), Map.of("create", true))) {
+            copy(cluster.folder("n1"), zip.getPath("folder"));
+            Files.write(zip.getPath("items.json"), new JsonMapper().writeValueAsBytes(sample.items.values()));
+        }
+    }
+
+    private void writeEarly(MeanderClient client) {
+        for (int i = 0; i < 200; i++) {
+            putAnywhere(client, i < 150 ? "bikes" : "lockers", "b" + i);
+        }
+        byte[] everyByte = new byte[256];
+        for (int i = 0; i < everyByte.length; i++) {
+            everyByte[i] = (byte) i;
+        }
+        put(client, "Orte/ü", "Zürich 😀", 47.3769, 8.5417, everyByte);
+        put(client, "Orte/ü", "pole", 90, -180, new byte[0]);
+        put(
+                client,
+                "l".repeat(128),
+                "i".repeat(512),
+                -0.0,
+                180,
+                "large ".repeat(10_000).getBytes(UTF_8));
+        for (int i = 10; i < 40; i++) {
+            putAnywhere(client, "bikes", "b" + i);
+        }
+        delete(client, DELETED.getFirst());
+    }
+
+    private void writeLate(MeanderClient client) {
+        for (int i = 30; i < 50; i++) {
+            put(client, "bikes", "b" + i, random.nextDouble(-90, 90), i % 2 == 0 ? 100 : -100, LATE.getBytes(UTF_8));
+        }
+        for (int i = 0; i < 3; i++) {
+            put(client, "late", "b" + i, 1.3048, 103.8744, LATE.getBytes(UTF_8));
+        }
+        delete(client, DELETED.getLast());
+    }
+
+    private void putAnywhere(MeanderClient client, String layer, String id) {
+        byte[] value = new byte[random.nextInt(24)];
+        random.nextBytes(value);
+        put(client, layer, id, random.nextDouble(-90, 90), random.nextDouble(-180, 180), value);
+    }
+
+    private void put(MeanderClient client, String layer, String id, double lat, double lon, byte[] value) {
+        long version = client.put(layer, id, lat, lon, value).version();
+        items.put(List.of(layer, id), new Item(layer, id, lat, lon, value, version));
+    }
+
+    private void delete(MeanderClient client, String id) {
+        client.delete("bikes", id);
+        items.remove(List.of("bikes", id));
+    }
+
+    static void copy(Path from, Path to) throws IOException {
+        for (Path file : files(from)) {
+            Path target = to.resolve(from.relativize(file).toString());
+            Files.createDirectories(target.getParent());
+            Files.copy(file, target);
+        }
+    }
+
+    static List<Path> files(Path folder) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+}
