@@ -59,7 +59,12 @@ public final class MajorityCheck {
         world.trace(() -> "majority lost: " + victims + ", leaving " + survivor);
         world.runFor(5 * SECONDS);
 
-        expectUnavailable("a write", client.writeNow(Edit.put(name, place)).error());
+        // With the limit turned down, the writes that are stuck can fill a server.
+        boolean cramped = cluster.settings.get(Setting.WRITES_MAX_PENDING) < Setting.WRITES_MAX_PENDING.byDefault;
+        MeanderException refusal = client.writeNow(Edit.put(name, place)).error();
+        if (!(cramped && refusal != null && refusal.code() == ErrorCode.OVERLOADED)) {
+            expectUnavailable("a write", refusal);
+        }
         Question question = Question.search(new Area.Circle(place, 0));
         MeanderException failure = client.readNow(question).error();
         expectUnavailable("a query", failure);
@@ -104,10 +109,7 @@ public final class MajorityCheck {
     }
 
     private void expectUnavailable(String call, @Nullable MeanderException error) {
-        // With the limit turned down, the writes that are stuck can fill a server.
-        boolean cramped = cluster.settings.get(Setting.WRITES_MAX_PENDING) < Setting.WRITES_MAX_PENDING.byDefault;
-        if (error == null
-                || !(error.code() == ErrorCode.UNAVAILABLE || (cramped && error.code() == ErrorCode.OVERLOADED))) {
+        if (error == null || error.code() != ErrorCode.UNAVAILABLE) {
             String got = error == null ? "succeeded" : "got " + error.code() + ": " + error.getMessage();
             throw new Violation("lost majority", call + " " + got + cluster.describe());
         }

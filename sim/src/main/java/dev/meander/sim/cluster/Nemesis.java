@@ -286,7 +286,7 @@ public final class Nemesis {
 
     private void drain(Machine victim) {
         shrunk = true;
-        victim.mayRebuild = true;
+        awaitDrained(victim);
         SimClient client = world.pick(cluster.clients);
         ControlRequest request = ControlRequest.newBuilder()
                 .setDrain(DrainRequest.newBuilder().setName(victim.toString()))
@@ -294,6 +294,17 @@ public final class Nemesis {
         client.loop.execute(() -> {
             var _ = client.client.control(request);
         });
+    }
+
+    /** Until no range counts on it, a draining server must keep its disk like any other. */
+    private void awaitDrained(Machine victim) {
+        if (victim.up()
+                && cluster.ranges(Span.ALL).stream()
+                        .noneMatch(range -> cluster.holders(range).contains(victim))) {
+            victim.mayRebuild = true;
+        } else {
+            world.after(100 * MILLIS, () -> awaitDrained(victim));
+        }
     }
 
     private void lostMajority() {

@@ -246,8 +246,10 @@ public final class SimClient {
                             : "read." + question.kind().name().toLowerCase(Locale.ROOT));
             world.trace(() -> "ends " + read + " " + error);
             running--;
-            boolean excused =
-                    String.valueOf(error).contains("for longer than") && world.now() - begin > retentionNanos / 2;
+            boolean isQuery = question.kind() != Read.Kind.GET && question.kind() != Read.Kind.EXPORT;
+            boolean excused = isQuery
+                    && String.valueOf(error).contains("for longer than")
+                    && world.now() - begin > retentionNanos / 2;
             if (error != null && !excused) {
                 failed(error);
             }
