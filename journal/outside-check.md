@@ -90,3 +90,24 @@ The goal of 80% of capacity at three times the load is met for writes. For the p
 | daec70f, excused reads | Stricter for slow streams, looser for the rest: any read may fail for outlasting the notes after half their retention, where the documents said 90%. The client's allowance for slow replies explains an earlier failure, and the guarantees now say so. |
 | 6a66945, ab65cbc | Yes: more clock drift, and a new row format. |
 | 5bb2b84, the large simulation | No. After a restart it waits for serving, not for full replication, and a zone is out for 20 s, not 60. It is a measurement, and no test. |
+
+A second reading, of the checks that were changed after they had failed:
+
+| Change | As strict, and right? |
+|---|---|
+| A read may outlast the notes | Right: the old rule failed searches of many pages for a documented limit. But it excused gets and exports too, and now only queries. Half the retention is within the guarantee, since the client also allows for slow replies. The documents' 90% was wrong: with the allowance for drift it is 85%. |
+| `overloaded` without a majority | Right for writes, which are only promised a refusal. The code let queries through too; they must say `unavailable` again. |
+| A drained server may give up its disk | Too loose: it held from the request on, while ranges still counted on the server. Now only once none does. |
+| Only one range must be at rest | Yes. It is a precondition, so the same assertions run in more states. |
+| Faults aimed by the server's cell | Yes. No check of an answer uses the cell, and `GeoTest` holds it against S2. |
+| A follower that cannot apply (`LargeValueScenarioTest`) | Yes; the earlier form was never committed. Twenty more writes send it 7 KB, and 40 MB with the rule taken out. Trying other seeds found the bug below. |
+| The limit that cuts through a tie, over HTTP | Right that the case shows only one of several answers, but it then took any choice. It now expects exactly the first by key, which no layout can change. |
+| Tied members against Redis | Right as to order, but under `COUNT` the last member was never compared, tied or not, nor any under `ANY`. Each must now be in Redis's answer without the count. Members whose printed distances agree may still swap unnoticed. |
+
+Seeds 1 to 2,000 pass the tightened checks.
+
+**Leadership went to a server that was still loading the range.** In one of eight seeds the planner handed a home to the
+restarted server whose reads take 20 s. It won, could apply nothing, and writes were refused though two replicas were sound.
+A replica that waits for its rows now ignores the order to campaign, which to Raft is a lost message (`FaultScenarioTest`).
+Starting the load on that order instead would load every cold range in a rolling restart. Such a replica can still win an
+ordinary election, and its range then waits for the load.

@@ -49,9 +49,9 @@ Five failures were the checks' own, and these checks were corrected:
 
 | The check was | It is now |
 |---|---|
-| Any failed read in calm is a violation, but a slow stream may fail in any way. | A read may fail only by saying that it outlasted the notes, and only after half the retention. |
+| Any failed read in calm is a violation, but a slow stream may fail in any way. | A query may fail only by saying that it outlasted the notes, and only after half the retention. |
 | A write to a range without a majority gets `unavailable`. | Or `overloaded`, in seeds that turn `writes.max-pending` down. Both are refusals. |
-| Only a server with an old disk may give its disk up. | So may one that was drained. |
+| Only a server with an old disk may give its disk up. | So may a drained one, once no range counts on it. |
 | Before a majority is taken away, all ranges come to rest under load and random orders. | Random orders stop, and that one range must be at rest. All must still come to rest at the end. |
 | Faults were aimed by the checker's own S2 cell, which differs on the antimeridian. | They are aimed by the server's. |
 

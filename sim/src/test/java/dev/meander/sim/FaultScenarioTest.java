@@ -176,6 +176,32 @@ class FaultScenarioTest {
         stage.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aServerThatIsStillLoadingARangeDoesNotTakeItsLeadership(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(bike(0), PLACE);
+        Machine slow = stage.cluster.machines.getLast();
+        slow.stop(false);
+        stage.world.runFor(5 * SECONDS);
+        stage.put(bike(0), PLACE);
+        slow.drive.readNanos = 60 * SECONDS;
+        slow.start();
+        stage.world.runFor(SECONDS);
+
+        for (int i = 0; i < 5; i++) {
+            for (Key key : List.of(bike(0).stored().homeKey(), key(bike(0), PLACE))) {
+                stage.cluster.order(Order.newBuilder()
+                        .setRange(stage.cluster.rangeOf(key).getId())
+                        .setLead(slow.host().self().getId()));
+            }
+            stage.world.runFor(SECONDS);
+            stage.put(bike(0), PLACE);
+        }
+        slow.drive.readNanos = 0;
+        stage.finish();
+    }
+
     /** The first two servers take a write; the second forgets it, and could elect the third while the first is away. */
     private static Map<String, Long> forgetWhileTheOtherHolderIsAway(Stage stage, Consumer<Machine> forget) {
         Machine ahead = stage.cluster.machines.get(0);

@@ -252,6 +252,10 @@ public final class Replica implements Output {
     }
 
     void receive(RaftMessage message) {
+        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && replicas.residency.isAwaited(this)) {
+            // It could serve nothing until its rows are in. The leader asks again each tick, and then keeps the range.
+            return;
+        }
         raft.step(message);
         if (message.getFrom() == raft.leader()) {
             complete = Math.max(complete, message.getComplete());

@@ -48,12 +48,17 @@ final class Residency {
         return !reading.isEmpty() && reading.containsKey(replica);
     }
 
+    /** Whether its rows are being read, or wait their turn. */
+    boolean isAwaited(Replica replica) {
+        return isLoading(replica) || wanted.contains(replica);
+    }
+
     boolean hasRoomForLogs() {
         return logBytes < budget / 8;
     }
 
     void load(Replica replica) {
-        if (!isLoading(replica) && !wanted.contains(replica)) {
+        if (!isAwaited(replica)) {
             wanted.add(replica);
             services.loop().execute(this::startReads);
         }
