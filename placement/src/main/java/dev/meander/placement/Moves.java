@@ -14,7 +14,7 @@ final class Moves {
     /** Repairs and surges have some budget to themselves, so they never queue behind slow balancing. */
     private static final double URGENT_BUDGET = 5;
 
-    private static final double LEAST_COST = 0.02;
+    private static final double LEAST_COST = 0.05;
     /** A range cannot split while it moves, so one that wants to is given this long first. */
     private static final long SPLIT_FIRST_MILLIS = 3000;
 

@@ -19,7 +19,9 @@ final class Splits {
     static final double SURGE_PART = 0.2;
 
     private static final int MAX_KEYS = 31;
-    private static final int LEAST_COARSE_CUTS = 1024;
+    /** Every coarse piece starts on the same three servers and must move three times, so there are few. */
+    private static final int LEAST_COARSE_CUTS = 128;
+
     /** Homes that a split by size left slightly wider than planned are not worth another. */
     private static final double WIDTH_SLACK = 0.1;
 

@@ -11,7 +11,7 @@ public final class Layout {
     /** Waiting must stay a small part of the import that it is meant to shorten. */
     private static final Duration PATIENCE_PER_ITEM = Duration.ofNanos(500);
 
-    private static final Duration MAX_PATIENCE = Duration.ofMinutes(5);
+    private static final Duration MAX_PATIENCE = Duration.ofMinutes(10);
     private static final Duration POLL = Duration.ofMillis(100);
 
     private Layout() {}

@@ -30,7 +30,7 @@ public final class Stock {
     private static final int RUN_ITEMS = 200;
     private static final int SAMPLE_SIZE = 200_000;
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
-    private static final Duration LAYOUT_PATIENCE = Duration.ofMinutes(5);
+    private static final Duration LAYOUT_PATIENCE = Duration.ofMinutes(10);
     private static final Duration SHARD_PATIENCE = Duration.ofMinutes(30);
     // A prime above any number of runs, so its multiples visit every run once.
     private static final long STRIDE = 2_147_483_647;

@@ -7,7 +7,11 @@ import java.util.List;
 
 /** An import that has asked for a layout. It need not say when it ends, or dies: the count of items shows that. */
 final class BulkImport {
-    private static final long START_NANOS = 90 * Timing.SECOND;
+    /** Under live traffic a cluster may never be quite settled, and the import must not wait for ever. */
+    private static final long LAYOUT_NANOS = 45 * Timing.SECOND;
+
+    private static final long LAYOUT_NANOS_PER_SERVER = Timing.SECOND / 2;
+    private static final long START_NANOS = 40 * Timing.SECOND;
     private static final long STALL_NANOS = 30 * Timing.SECOND;
     private static final long PAUSE_NANOS = 3 * Timing.SECOND;
     private static final double DONE = 0.999;
@@ -16,14 +20,20 @@ final class BulkImport {
 
     final Forecast forecast;
 
+    private final long layoutEndNanos;
     private long itemsBefore = -1;
     private long items;
     private long grewNanos;
     private boolean started;
 
-    BulkImport(Forecast forecast, long nowNanos) {
+    BulkImport(Forecast forecast, int servers, long nowNanos) {
+        layoutEndNanos = nowNanos + LAYOUT_NANOS + servers * LAYOUT_NANOS_PER_SERVER;
         this.forecast = forecast;
         grewNanos = nowNanos;
+    }
+
+    boolean hasWaitedEnough(long nowNanos) {
+        return nowNanos > layoutEndNanos;
     }
 
     boolean isFlowing(long nowNanos) {
@@ -45,6 +55,6 @@ final class BulkImport {
             started = true;
         }
         return held - itemsBefore < DONE * forecast.items()
-                && nowNanos - grewNanos < (started ? STALL_NANOS : START_NANOS);
+                && (started ? nowNanos - grewNanos < STALL_NANOS : nowNanos < layoutEndNanos + START_NANOS);
     }
 }

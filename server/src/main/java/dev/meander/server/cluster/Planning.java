@@ -21,8 +21,6 @@ final class Planning {
     private static final long BUSY_REST = 100 * Timing.MILLI;
     private static final long SETTLED_REST = 400 * Timing.MILLI;
     private static final long STEADY_NANOS = Timing.SECOND;
-    /** Under live traffic a cluster may never be quite settled, and the import must not wait for ever. */
-    private static final long LAYOUT_NANOS = 50 * Timing.SECOND;
 
     private final Host host;
     private final Policy policy;
@@ -54,12 +52,14 @@ final class Planning {
 
     void expect(Forecast forecast) {
         layoutNanos = host.loop().nanos();
-        bulkImport = new BulkImport(forecast, layoutNanos);
+        bulkImport = new BulkImport(forecast, roster.states().size(), layoutNanos);
         dueNanos = 0;
     }
 
     boolean laidOut() {
-        return bulkImport == null || settled() || host.loop().nanos() - layoutNanos > LAYOUT_NANOS;
+        return bulkImport == null
+                || settled()
+                || bulkImport.hasWaitedEnough(host.loop().nanos());
     }
 
     boolean importing() {
