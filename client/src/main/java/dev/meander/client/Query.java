@@ -165,7 +165,8 @@ class Query extends GroundRead<Piece> {
         // A server gives hints only for spans that were named.
         boolean named = withSpans || wasRefused();
         asked = true;
-        QueryRequest.Builder request = request().setWindowMicros(window.microsToAsk(sole));
+        QueryRequest.Builder request =
+                request().setWindowMicros(window.microsToAsk(sole)).setLaterPage(paging);
         SpanSet spans = new SpanSet();
         for (Piece piece : pieces) {
             trace.visited(piece.route());

@@ -65,7 +65,9 @@ public final class Circle implements Area {
 
     @Override
     public boolean contains(double atLat, double atLon) {
-        return distanceMeters(atLat, atLon) <= radiusMeters;
+        // No way between two latitudes is shorter than the meridian, which rules out most points at little cost.
+        return Math.toRadians(Math.abs(atLat - lat)) * Geo.EARTH_RADIUS_METERS <= radiusMeters + slack(radiusMeters)
+                && distanceMeters(atLat, atLon) <= radiusMeters;
     }
 
     @Override

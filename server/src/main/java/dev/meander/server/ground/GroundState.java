@@ -55,10 +55,10 @@ public final class GroundState implements RangeState {
     }
 
     /** The notes that are not known to have been complete before that time. */
-    void forEachNoteSince(long nanos, ObjIntConsumer<NotePage> action) {
+    void forEachNoteSince(long nanos, long layerBits, ObjIntConsumer<NotePage> action) {
         long complete = completions.completeBefore(nanos);
         if (complete < lastNote) {
-            notes.forEachAfter(complete, action);
+            notes.forEachAfter(complete, layerBits, action);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.meander.server.ground;
 
 import com.google.protobuf.ByteString;
+import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Change;
@@ -15,6 +16,7 @@ import java.util.Arrays;
  */
 final class NotePage {
     static final int FULL_BYTES = 4 << 10;
+    static final long ALL_LAYERS = -1;
 
     private static final int NUMBER = -74;
     private static final int VERSION = -66;
@@ -38,6 +40,9 @@ final class NotePage {
     /** The highest version in this page and all before it, which ends a search early. */
     long highestSoFar;
 
+    /** The {@link #layerBit}s of its notes. */
+    long layerBits;
+
     boolean unsaved;
     private ByteBuffer bytes;
 
@@ -53,6 +58,7 @@ final class NotePage {
         long first = 0;
         for (int end = end(); end > 0; end = previous(end)) {
             highestVersion = Math.max(highestVersion, version(end));
+            layerBits |= layerBit(end);
             first = number(end);
         }
         this.firstNumber = first;
@@ -84,12 +90,14 @@ final class NotePage {
                 .putDouble(step.getLon())
                 .putChar((char) name.bytes().length);
         highestVersion = Math.max(highestVersion, step.getVersion());
+        layerBits |= layerBit(end());
     }
 
     void add(NotePage source, int end) {
         int start = source.previous(end);
         reserve(end - start).put(source.array(), start, end - start);
         highestVersion = Math.max(highestVersion, source.version(end));
+        layerBits |= layerBit(end());
     }
 
     long number(int end) {
@@ -108,6 +116,24 @@ final class NotePage {
 
     boolean isDeletion(int end) {
         return bytes.getLong(end + TO_CELL) == DELETED;
+    }
+
+    /** Stands for the layer whose UTF-8 is there. Layers may share a bit. */
+    static long layerBit(byte[] array, int from, int length) {
+        int hash = 0;
+        for (int i = from; i < from + length; i++) {
+            hash = 31 * hash + array[i];
+        }
+        return 1L << hash;
+    }
+
+    long layerBit(int end) {
+        int start = previous(end);
+        return layerBit(array(), start + 1, bytes.get(start) & 0xFF);
+    }
+
+    boolean endsIn(int end, Area area) {
+        return !isDeletion(end) && area.contains(bytes.getDouble(end + TO_LAT), bytes.getDouble(end + TO_LON));
     }
 
     Key origin(int end) {

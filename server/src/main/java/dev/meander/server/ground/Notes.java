@@ -85,14 +85,19 @@ final class Notes {
         grew(page.end() - before);
     }
 
-    /** Newest first. */
-    void forEachAfter(long number, ObjIntConsumer<NotePage> action) {
+    /** Newest first, and only those whose {@link NotePage#layerBit} is among these. */
+    void forEachAfter(long number, long layerBits, ObjIntConsumer<NotePage> action) {
         for (NotePage page : pages.reversed()) {
+            if ((page.layerBits & layerBits) == 0 && page.firstNumber > number) {
+                continue;
+            }
             for (int end = page.end(); end > 0; end = page.previous(end)) {
                 if (page.number(end) <= number) {
                     return;
                 }
-                action.accept(page, end);
+                if (layerBits == NotePage.ALL_LAYERS || (page.layerBit(end) & layerBits) != 0) {
+                    action.accept(page, end);
+                }
             }
         }
     }
@@ -152,7 +157,7 @@ final class Notes {
 
     private List<Position> takeAll() {
         List<Position> newestFirst = new ArrayList<>();
-        forEachAfter(0, (page, end) -> newestFirst.add(new Position(page, end)));
+        forEachAfter(0, NotePage.ALL_LAYERS, (page, end) -> newestFirst.add(new Position(page, end)));
         pages.clear();
         bytes = 0;
         return newestFirst.reversed();

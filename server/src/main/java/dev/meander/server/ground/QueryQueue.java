@@ -17,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives reads their turns on the loop: in slices, so that neither they nor the log can starve the other; refusing at once
  * what would wait too long; and holding a read while a cold range that it needs is loaded or its link is full.
+ * The pages of large answers give way to small reads.
  */
 public final class QueryQueue {
     private static final long SLICE_NANOS = 500_000;
     private static final long MAX_SLICE_NANOS = 20_000_000;
     /** Reads that get this share of the loop, in percent, have only each other to blame for their backlog. */
     private static final int AMPLE_LOAD = 75;
+
+    /** While both wait, pages get a fifth of the time for reads. */
+    private static final int SMALL_TIME_PER_PAGE_TIME = 4;
 
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
     private static final long MAX_WAIT_NANOS = 1_000_000_000;
@@ -34,14 +38,29 @@ public final class QueryQueue {
         Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait);
     }
 
-    private record Waiting(Read read, Caller caller, long arrivedNanos) {}
+    private record Waiting(Read read, Caller caller, long arrivedNanos, Lane lane) {}
+
+    /** Reads of one sort, first come first served. */
+    private static final class Lane {
+        final ArrayDeque<Waiting> ready = new ArrayDeque<>();
+        double meanNanos = 20_000;
+
+        boolean isBehind(long nowNanos, long backlogNanos) {
+            // The estimate alone would refuse a burst just because the first reads after a start are slow.
+            return ready.size() * meanNanos > backlogNanos
+                    && nowNanos - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
+        }
+    }
 
     private final Services services;
     private final Loop loop;
-    private final ArrayDeque<Waiting> ready = new ArrayDeque<>();
+    private final Lane small = new Lane();
+    private final Lane pages = new Lane();
     private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
     private final Rate busyNanos;
-    private double meanNanos = 20_000;
+    /** While this is positive, a page runs even though small reads are waiting. */
+    private long pageCreditNanos;
+
     private boolean scheduled;
     private long scheduledNanos;
     private boolean unparkScheduled;
@@ -54,25 +73,39 @@ public final class QueryQueue {
     }
 
     public void submit(Read read, Caller caller) {
+        submit(read, caller, small);
+    }
+
+    /** For the second and later pages of a large answer. */
+    void submitPage(Read read, Caller caller) {
+        submit(read, caller, pages);
+    }
+
+    private void submit(Read read, Caller caller, Lane lane) {
         long now = loop.nanos();
-        if (isBehind() || ready.size() + parked.size() >= MAX_WAITING) {
+        if (lane.isBehind(now, MAX_BACKLOG_NANOS)
+                || small.ready.size() + pages.ready.size() + parked.size() >= MAX_WAITING) {
             services.counters().count(QUERIES_OVERLOADED);
             caller.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
             return;
         }
-        ready.add(new Waiting(read, caller, now));
+        lane.ready.add(new Waiting(read, caller, now, lane));
         runSoon();
+    }
+
+    /** One large answer costs as much as thousands of small ones, so they are refused first, and before they are begun. */
+    boolean admitLargeAnswer() {
+        long now = loop.nanos();
+        if (small.isBehind(now, MAX_BACKLOG_NANOS / 2) || pages.isBehind(now, MAX_BACKLOG_NANOS / 4)) {
+            services.counters().count(QUERIES_OVERLOADED);
+            return false;
+        }
+        return true;
     }
 
     /** Whether reads are being refused while other work takes much of the loop. Writes must then be refused too. */
     public boolean isCrowdedOut() {
-        return isBehind() && load() < AMPLE_LOAD;
-    }
-
-    private boolean isBehind() {
-        // The estimate alone would refuse a burst just because the first reads after a start are slow.
-        return ready.size() * meanNanos > MAX_BACKLOG_NANOS
-                && loop.nanos() - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
+        return small.isBehind(loop.nanos(), MAX_BACKLOG_NANOS) && load() < AMPLE_LOAD;
     }
 
     /** The share of its time that the loop spends on reads, 0 to 100. */
@@ -103,13 +136,14 @@ public final class QueryQueue {
 
     private void unpark() {
         while (!parked.isEmpty()) {
-            ready.addFirst(parked.removeLast());
+            Waiting read = parked.removeLast();
+            read.lane.ready.addFirst(read);
         }
         runSoon();
     }
 
     private void runSoon() {
-        if (!scheduled && !ready.isEmpty()) {
+        if (!scheduled && !(small.ready.isEmpty() && pages.ready.isEmpty())) {
             scheduled = true;
             scheduledNanos = loop.nanos();
             loop.execute(this::runSlice);
@@ -121,26 +155,39 @@ public final class QueryQueue {
         long now = start;
         // As long as the other work that it waited for: under overload that grows, and would starve a fixed slice.
         long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, MAX_SLICE_NANOS);
-        while (!ready.isEmpty() && now - start < slice) {
-            Waiting next = ready.remove();
-            long waited = now - next.arrivedNanos;
-            if (!next.caller.link().writable()) {
-                holdBack(next, waited);
-                continue;
-            }
-            Message.Builder reply = next.read.run(now, waited, waited < MAX_WAIT_NANOS);
-            if (reply == null) {
-                services.counters().count(QUERIES_WAITED);
-                parked.add(next);
-            } else {
-                next.caller.accept(reply);
-            }
-            long end = loop.nanos();
-            meanNanos += (Math.min(end - now, 4 * SLICE_NANOS) - meanNanos) / 256;
+        while (!small.ready.isEmpty() && now - start < slice) {
+            now = run(small.ready.remove(), now);
+        }
+        pageCreditNanos = pages.ready.isEmpty() ? 0 : pageCreditNanos + (now - start) / SMALL_TIME_PER_PAGE_TIME;
+        // With no credit, one page only: small reads may have arrived meanwhile.
+        boolean spare = small.ready.isEmpty();
+        while (!pages.ready.isEmpty() && (spare || pageCreditNanos > 0)) {
+            long end = run(pages.ready.remove(), now);
+            pageCreditNanos = Math.max(spare ? 0 : -MAX_SLICE_NANOS, pageCreditNanos - (end - now));
+            spare = false;
             now = end;
         }
         busyNanos.add((double) (now - start));
         scheduled = false;
         runSoon();
+    }
+
+    /** Returns the time at its end. */
+    private long run(Waiting next, long nowNanos) {
+        long waited = nowNanos - next.arrivedNanos;
+        if (!next.caller.link().writable()) {
+            holdBack(next, waited);
+            return nowNanos;
+        }
+        Message.Builder reply = next.read.run(nowNanos, waited, waited < MAX_WAIT_NANOS);
+        if (reply == null) {
+            services.counters().count(QUERIES_WAITED);
+            parked.add(next);
+        } else {
+            next.caller.accept(reply);
+        }
+        long end = loop.nanos();
+        next.lane.meanNanos += (Math.min(end - nowNanos, 4 * SLICE_NANOS) - next.lane.meanNanos) / 256;
+        return end;
     }
 }

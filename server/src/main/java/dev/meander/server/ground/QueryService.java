@@ -4,6 +4,7 @@ import static dev.meander.index.Searcher.MAX_LIMIT;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryService {
     /** What receiving and answering a request costs, beyond its search. */
     private static final double REQUEST_MICROS = 15;
+    /** Sending an answer, on top of finding it. */
+    private static final double MICROS_PER_BYTE = 0.001;
     /** A search that took longer was paused, and its range is no hotter for that. */
     private static final double MAX_SEARCH_MICROS = 2000;
 
@@ -64,7 +67,12 @@ public final class QueryService {
             reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
-        queue.submit((now, waited, mayWait) -> search(request, area, now, waited, mayWait), reply);
+        QueryQueue.Read read = (now, waited, mayWait) -> search(request, area, now, waited, mayWait);
+        if (request.getLaterPage()) {
+            queue.submitPage(read, reply);
+        } else {
+            queue.submit(read, reply);
+        }
     }
 
     public void fetch(FetchRequest request, Caller reply) {
@@ -96,12 +104,17 @@ public final class QueryService {
         if (ground.metColdRange() && mayWait) {
             return null;
         }
+        if (reply.getPageFull() && request.getLimit() == 0 && !request.getLaterPage() && !queue.admitLargeAnswer()) {
+            return Wire.failed(Failure.Code.OVERLOADED, "the server has too many large answers in progress");
+        }
         Area searched =
                 area instanceof Circle circle && radius < circle.radiusMeters() ? circle.withRadius(radius) : area;
         // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
         boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
         if (request.getWindowMicros() > 0 && !whole) {
-            long windowNanos = request.getWindowMicros() * 1000 + waitedNanos;
+            // A sole reply needs only the notes that are not complete, however long it has waited.
+            long windowNanos =
+                    request.getWindowMicros() * 1000 + (request.getWindowMicros() == SOLE_WINDOW ? 0 : waitedNanos);
             for (Replica replica : ground.used()) {
                 if (windowNanos > replica.retentionNanos() * USABLE_RETENTION) {
                     return Wire.failed(
@@ -115,8 +128,7 @@ public final class QueryService {
         if (!reply.getPageFull() || request.getLimit() > 0) {
             ground.addHints(services.map(), searched, reply);
         }
-        double micros =
-                REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, (services.loop().nanos() - nowNanos) / 1e3);
+        double micros = costMicros(reply, nowNanos);
         ground.used()
                 .forEach(replica ->
                         replica.recordRead(area, micros / ground.used().size()));
@@ -124,23 +136,35 @@ public final class QueryService {
         return Message.newBuilder().setQueryReply(reply.setLoad(queue.load()));
     }
 
+    private double costMicros(QueryReply.Builder reply, long beganNanos) {
+        double micros =
+                REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, (services.loop().nanos() - beganNanos) / 1e3);
+        for (int i = 0; i < reply.getLayersCount(); i++) {
+            micros += reply.getLayers(i).getRows().size() * MICROS_PER_BYTE;
+        }
+        return micros;
+    }
+
     /** The recent moves from the answered ground to some other part of the area. */
     private void addNotes(
             QueryRequest request, Area area, LeasedGround ground, long sinceNanos, QueryReply.Builder reply) {
         SpanSet answered = new SpanSet();
+        reply.getAnsweredList().forEach(span -> answered.add(Wire.span(span)));
+        long layerBits = request.getLayersCount() == 0 ? NotePage.ALL_LAYERS : 0;
+        for (String layer : request.getLayersList()) {
+            byte[] bytes = layer.getBytes(UTF_8);
+            layerBits |= NotePage.layerBit(bytes, 0, bytes.length);
+        }
         for (Replica replica : ground.used()) {
-            ((GroundState) replica.state()).forEachNoteSince(sinceNanos, (page, end) -> {
-                if (answered.isEmpty()) {
-                    reply.getAnsweredList().forEach(span -> answered.add(Wire.span(span)));
-                }
-                if (page.isDeletion(end)
-                        || answered.contains(page.destination(end))
-                        || !answered.contains(page.origin(end))) {
+            // A crowd leaves thousands a second, and few concern this query, so the cheapest tests come first.
+            ((GroundState) replica.state()).forEachNoteSince(sinceNanos, layerBits, (page, end) -> {
+                if (!page.endsIn(end, area)
+                        || !answered.contains(page.origin(end))
+                        || answered.contains(page.destination(end))) {
                     return;
                 }
                 Note note = page.toWire(end);
-                if (area.contains(note.getToLat(), note.getToLon())
-                        && area.contains(note.getFromLat(), note.getFromLon())
+                if (area.contains(note.getFromLat(), note.getFromLon())
                         && (request.getLayersCount() == 0
                                 || request.getLayersList()
                                         .contains(ItemName.of(note.getName()).layer()))) {

@@ -25,6 +25,8 @@ final class SplitPolicy {
     private static final int MAX_WAYS = 8;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
     private static final long HOT_FOR_NANOS = 1_000_000_000L;
+    /** A surge is usually still growing, and pieces that are hot again at once split again rather than move. */
+    private static final double HEADROOM = 2;
     /** Each cut may shift by one of this many steps per part, to fall on a rounder cell border. */
     private static final int STEPS_PER_PART = 10;
 
@@ -86,7 +88,7 @@ final class SplitPolicy {
             replica.services().counters().count(SPLITS_BY_SIZE);
             return cutItems(ways(size));
         }
-        return nowNanos - coolNanos < HOT_FOR_NANOS ? List.of() : byLoad(ways(heat), nowNanos, readMicros);
+        return nowNanos - coolNanos < HOT_FOR_NANOS ? List.of() : byLoad(ways(HEADROOM * heat), nowNanos, readMicros);
     }
 
     /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */

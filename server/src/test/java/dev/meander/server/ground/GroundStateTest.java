@@ -67,9 +67,23 @@ class GroundStateTest {
         assertThat(notesSince(7_000_000_000L)).isEmpty();
     }
 
+    @Test
+    void notesOfOtherLayersAreSkippedAlsoAfterASplit() {
+        step(ground, arrive(1, 100));
+        step(ground, arrive(2, 101).setOrigin(EAST));
+        GroundState east = (GroundState) ground.splitOff(new Key(EAST, 0), new Changes());
+        long own = NotePage.layerBit(BIKE.bytes(), 1, BIKE.idOffset() - 1);
+
+        List<Long> versions = new ArrayList<>();
+        east.forEachNoteSince(0, ~own, (page, end) -> versions.add(page.version(end)));
+        assertThat(versions).isEmpty();
+        east.forEachNoteSince(0, own, (page, end) -> versions.add(page.version(end)));
+        assertThat(versions).containsExactly(2L);
+    }
+
     private List<Long> notesSince(long nanos) {
         List<Long> versions = new ArrayList<>();
-        ground.forEachNoteSince(nanos, (page, end) -> versions.add(page.version(end)));
+        ground.forEachNoteSince(nanos, NotePage.ALL_LAYERS, (page, end) -> versions.add(page.version(end)));
         return versions;
     }
 
