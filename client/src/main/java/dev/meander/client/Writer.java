@@ -24,6 +24,9 @@ final class Writer {
     private static final long TICK_NANOS = 25_000_000;
     private static final long PING_POLL_NANOS = 500_000;
     private static final long ROUND_GAP_NANOS = 50_000_000;
+    /** After this long without a write, a lane's refusals say nothing about who leads now. */
+    private static final long STALE_ROUND_NANOS = 1_000_000_000;
+
     private static final int MAX_IDLE_LANES = 16_384;
 
     /** The writes for one home range, which share the search for its leader. */
@@ -32,6 +35,7 @@ final class Writer {
         final LeaderSearch search = new LeaderSearch(cluster.peers);
         Route route;
         long notBeforeNanos;
+        long filedNanos;
 
         Lane(Route route) {
             this.route = route;
@@ -149,6 +153,10 @@ final class Writer {
             tour(pending, pending.tour, route, now);
         } else {
             Lane lane = lane(route);
+            if (pending.stamp == 0 && now - lane.filedNanos > STALE_ROUND_NANOS) {
+                lane.search.restart();
+            }
+            lane.filedNanos = now;
             if (lane.queue.isEmpty()) {
                 waitingLanes.add(lane);
             }

@@ -88,6 +88,19 @@ class WriteTest {
     }
 
     @Test
+    void aRefusalLongAgoDoesNotKeepAWriteFromTheLeader() {
+        leader.refuse(WRITE, Code.MISROUTED, 1);
+        cluster.server(2).refuse(WRITE, Code.INVALID, 1);
+        assertThat(cluster.failure(client.write(put("x", "1")))).hasMessage("scripted INVALID");
+        cluster.loop.runFor(2000 * MS);
+        int before = cluster.received(WRITE).size();
+
+        save(put("x", "2"));
+
+        assertThat(cluster.received(WRITE)).hasSize(before + 1);
+    }
+
+    @Test
     void aLeaderThatIsCutOffDoesNotGetTheLastWord() {
         leader.refuse(WRITE, Code.UNAVAILABLE, 10);
         cluster.publishing = false;

@@ -118,6 +118,20 @@ class RebalancingScenarioTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
+    void writesGetThroughWhileEveryNewLeaderIsOrderedToHandOver(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 15 * MILLIS);
+        Meddler meddler = new Meddler(stage.cluster, List.of(Meddler.Kind.LEAD), () -> key(bike(0), WEST), MILLIS);
+        meddler.start();
+        for (int i = 0; i < 20; i++) {
+            stage.put(bike(0), WEST);
+        }
+        meddler.stop();
+        assertThat(stage.finish().get("elections_won")).isGreaterThan(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
     void aBurstOfSplitsNeedsNoSnapshot(long seed) {
         Stage stage = new Stage(seed, 3, Map.of());
         stage.populate(20);

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
 public final class HomeState implements RangeState {
     private static final int SWEEP_PAGES = 300;
+    /** A change whose ground stays down must not keep every later receipt of its home for good. */
+    private static final long MAX_HELD_BACK_MICROS = 30_000_000;
+
     private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
     private static final Decision STALE =
             refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
@@ -322,8 +325,14 @@ public final class HomeState implements RangeState {
                 .toList();
     }
 
+    /** A client still waits for a pending change, so the time of its receipt must not start to run. */
     @Override
     public long unforgottenMark() {
-        return highestVersion > forgotten ? highestVersion : 0;
+        long mark = highestVersion;
+        for (Change change : pending.values()) {
+            mark = Math.min(mark, change.getVersion() - 1);
+        }
+        mark = Math.max(mark, highestVersion - MAX_HELD_BACK_MICROS);
+        return mark > forgotten ? mark : 0;
     }
 }

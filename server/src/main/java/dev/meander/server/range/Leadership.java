@@ -13,12 +13,15 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReaderReport;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+    /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
+    private static final long MIN_TENURE_NANOS = 250_000_000;
 
     private static final class Proposal {
         final long index;
@@ -50,6 +53,8 @@ public final class Leadership {
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+    private final long beganNanos;
+    private OptionalLong orderedSuccessor = OptionalLong.empty();
     private long unappliedBytes;
     /** The last entry that changes the descriptor. One is proposed only when the one before it has been applied. */
     private long reshapeIndex;
@@ -61,6 +66,7 @@ public final class Leadership {
     Leadership(Replica replica, long electedNanos) {
         this.replica = replica;
         this.raft = replica.raft();
+        this.beganNanos = electedNanos;
         this.grants = new Grants(replica, electedNanos);
         this.mover = new Mover(replica, this);
         this.merger = new Merger(replica, this);
@@ -122,8 +128,20 @@ public final class Leadership {
             case MOVE -> mover.begin(order.getMove());
             case SPLIT -> split(keysFor(order.getSplit()));
             case MERGE -> merger.begin(order.getMerge());
-            case LEAD -> handOver(order.getLead());
+            case LEAD -> {
+                orderedSuccessor = OptionalLong.of(order.getLead());
+                handOverIfOrdered(replica.services().loop().nanos());
+            }
             case ACTION_NOT_SET -> {}
+        }
+    }
+
+    private void handOverIfOrdered(long nowNanos) {
+        if (orderedSuccessor.isPresent() && nowNanos - beganNanos >= MIN_TENURE_NANOS) {
+            if (isSteady()) {
+                handOver(orderedSuccessor.getAsLong());
+            }
+            orderedSuccessor = OptionalLong.empty();
         }
     }
 
@@ -195,6 +213,7 @@ public final class Leadership {
         retention.tick(nowNanos, grants.complete());
         splitPolicy.tick(nowNanos);
         reviewDue = true;
+        handOverIfOrdered(nowNanos);
         if (!replica.replicas().persistence.hasRoom() || replica.peers().isStopping()) {
             handOver(0);
         } else if (isSteady()) {

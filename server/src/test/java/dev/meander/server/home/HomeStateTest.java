@@ -44,6 +44,27 @@ class HomeStateTest {
     }
 
     @Test
+    void aReceiptOutlastsItsPendingChange() {
+        WriteResult first =
+                apply(HomeBatch.newBuilder().addWrites(write(1, 100)).addCells(5))[0].result();
+        home.apply(Command.newBuilder().setForget(home.unforgottenMark()).build(), new Changes());
+        apply(HomeBatch.newBuilder()
+                .addDone(Place.newBuilder().setName(BIKE.toWire()).setVersion(first.getVersion())));
+
+        assertThat(run(write(1, 100), 5)).isEqualTo(first);
+        assertThat(home.unforgottenMark()).isEqualTo(first.getVersion());
+    }
+
+    @Test
+    void aStuckChangeDoesNotKeepLaterReceiptsForGood() {
+        apply(HomeBatch.newBuilder().addWrites(write(1, 100)).addCells(5));
+        ItemName other = ItemName.of("bikes".getBytes(UTF_8), "2".getBytes(UTF_8));
+        run(write(1, 100_000_000).setName(other.toWire()), 5);
+
+        assertThat(home.unforgottenMark()).isBetween(60_000_000L, 100_000_000L);
+    }
+
+    @Test
     void aConflictStaysAConflictWhenItsConditionLaterHolds() {
         run(write(1, 100), 5);
         Write.Builder claim = write(2, 100).setIfAbsent(true);

@@ -73,7 +73,7 @@ public final class Nemesis {
             case POWER_LOSS -> stop(victim, true);
             case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
             case PAUSE -> pause(anyProcess(victim));
-            case STUMBLE -> anyProcess(victim).stumble(world.between(MILLIS, longestNanos));
+            case STUMBLE -> stumble(anyProcess(victim));
             case ISOLATION -> later(isolate(victim, world.chance(0.3)));
             case AMBUSH -> ambush();
             case BROKEN_PAIR ->
@@ -165,6 +165,12 @@ public final class Nemesis {
     private void pause(SimLoop loop) {
         loop.pause();
         later(loop::resume);
+    }
+
+    /** An idle client may not read its clock for many seconds, and must not stumble after the faults have ended. */
+    private void stumble(SimLoop loop) {
+        loop.stumble(world.between(MILLIS, longestNanos));
+        repairs.add(() -> loop.stumble(0));
     }
 
     private void ambush() {
