@@ -34,8 +34,35 @@ A seed costs 0.3 to 0.7 s of one core, by the machine's load, for 30 simulated s
 
 It also showed the planner moving the same ranges 50 times in two minutes under bursts of load: see stadium.md.
 
-Since the last of these fixes 10,500 seeds have passed. The last 4,000, on 8d682c8, held 1.45 million saved writes,
-27,600 merges, 247,000 replica moves, 12,400 chases, 17,200 leases waited out and 37 floor refusals.
+After these fixes 10,500 seeds passed, the last 4,000 on 8d682c8.
+
+## 100,160 seeds
+
+On 91395f0, 167 machines each completed a separate block of seeds between 100,001 and 531,900. **Six failed.** All six
+were a write that ended unknown or refused when it should have been saved. None showed a wrong answer or a lost write.
+
+The run held 836 simulated hours, 36 million saved writes, 34 million reads, 6.2 million replica moves, 662,000 merges,
+445,000 leases waited out, 337,000 reads that chased and 1,233 floor refusals. 11,391 seeds had no fault.
+
+| Seeds | Cause | Fix, in a72abf9 | Test that fails without it |
+|---|---|---|---|
+| 125118, 527424 | A receipt's time ran while its change was still pending. Changes of leader held the change up for longer than a retention of about 1 s, so the client's retry was too old. | A home forgets nothing from its oldest pending change on, but for what is 30 s behind its newest version. | `HomeStateTest.aReceiptOutlastsItsPendingChange` |
+| 264226, 492327 | Ordered to hand over about ten times a second, leaders left before callers had found them. A write starved until its timeout. | A leader puts such an order off until it has led for 250 ms. | `RebalancingScenarioTest.writesGetThroughWhileEveryNewLeaderIsOrderedToHandOver` |
+| 186411 | A client still passed over a home's leader for a refusal many seconds old. The detour took half of a timeout of about 220 ms. | After an idle second, the search for a leader starts afresh. | `WriteTest.aRefusalLongAgoDoesNotKeepAWriteFromTheLeader` |
+| 530089 | The simulator's own. A pause inside a task was laid for a client, and sprang 7 s after the faults had ended. It outlasted that client's timeout. | Ending the faults disarms such pauses. No check changed. | The seed |
+
+Each seed passes on 91395f0 with its one fix. That proves little, since a fix also changes the run; hence the tests. With
+the profile forced to no faults and an order to hand over every 5 to 8 ms, 3 of 400 seeds failed on 91395f0, and none
+with the first two fixes.
+
+What remains:
+
+- The 100,160 were not run again. On a72abf9, seeds 1 to 1,200 pass, and `sim/mutate` still catches `receipts` (137 of
+  200) and `inherited-grants` (8 of 200). The other rules were not tried again.
+- The 250 ms also limits the simulator: random orders now change one range's leader at most four times a second.
+- A client that itself stands still past a write's timeout reports that the cluster had no room. The refusal is true,
+  but its reason misleads: 530089 first looked like a leak of pending writes.
+- A write that stays in doubt for longer than the retention can still end unknown.
 
 ## Wrong guesses
 
