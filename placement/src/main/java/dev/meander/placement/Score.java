@@ -15,7 +15,7 @@ final class Score {
     private static final double SIZE_WEIGHT = 15;
     private static final double CALM_BAND = 0.3;
     private static final double CALM_WEIGHT = 2;
-    private static final double SURGE_BAND = 0.35;
+    private static final double SURGE_BAND = 0.2;
     private static final double SURGE_WEIGHT = 30;
     private static final double COPY_PRICE = 0.2;
     /** A busy range costs more to move, so that noise in its load cannot pay for it. */
