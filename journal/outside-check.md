@@ -111,3 +111,9 @@ restarted server whose reads take 20 s. It won, could apply nothing, and writes 
 A replica that waits for its rows now ignores the order to campaign, which to Raft is a lost message (`FaultScenarioTest`).
 Starting the load on that order instead would load every cold range in a rolling restart. Such a replica can still win an
 ordinary election, and its range then waits for the load.
+
+**A large answer was cut off for a caller that had closed its sending side.** `StreamingTest` passed on ten cores and failed
+on eight and on two; on two, 10 of 25 such requests ended early, with a plain close. Netty 4.2.21 takes a socket that waits for no
+event out of the epoll set and never puts it back, so the next write that had to wait failed. `KeptEpoll` leaves it in, and 25
+of 25 are whole. NIO for the gateway would also have avoided it, but has no timeout for a vanished peer. A new test reads in
+bursts, and fails without the fix.

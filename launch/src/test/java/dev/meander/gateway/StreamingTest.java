@@ -60,6 +60,20 @@ class StreamingTest {
     }
 
     @Test
+    void aCallerThatHasClosedItsSideAndReadsInBurstsGetsItAll() throws IOException, InterruptedException {
+        try (Socket socket = Http.open(rig.http.port(), REQUEST)) {
+            socket.shutdownOutput();
+            StringBuilder answer = new StringBuilder();
+            for (byte[] burst; (burst = socket.getInputStream().readNBytes(5 << 20)).length > 0; ) {
+                answer.append(new String(burst, UTF_8));
+                // Lets the socket fill, so that the gateway has to wait for it again.
+                Thread.sleep(200);
+            }
+            assertThat(answer.substring(answer.length() - 40)).endsWith("\"count\":" + ITEMS + "}\r\n0\r\n\r\n");
+        }
+    }
+
+    @Test
     void callersThatDoNotReadCostBoundedMemoryAndSmallRequestsGoOn() throws IOException {
         try (Gateway gateway = rig.gateway(Duration.ofSeconds(10), 16 << 20)) {
             Http http = new Http(gateway);

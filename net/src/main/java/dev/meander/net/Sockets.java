@@ -48,7 +48,9 @@ final class Sockets {
     }
 
     static IoHandlerFactory ioHandler() {
-        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return EPOLL
+                ? executor -> new KeptEpoll(EpollIoHandler.newFactory().newHandler(executor))
+                : NioIoHandler.newFactory();
     }
 
     static ServerBootstrap server(EventLoop loop) {
