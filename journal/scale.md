@@ -1,0 +1,71 @@
+# On separate machines
+
+The aim was 12, 48, 400 and 1,000 servers of one core, each with 1.5 million copies and 950 operations a second. Machines
+for only 12, 46 and 154 could be had. The figures are in [performance](../docs/performance.md#scale); the simulated
+thousand is in [simulated-scale.md](simulated-scale.md).
+
+The machines matter. Their network is a tunnel that runs on the same single core, and the host throttles that core. At
+950 operations a second a machine was about 80% busy, 13 points of it stolen, while the JVM used 21 to 27%. A bare TCP
+handshake, 2 to 3 ms when idle, had a p99 of 22 to 61 ms. So no run could show a query p99 under 10 ms at that load, and
+all of them were near saturation.
+
+## Packets
+
+Seen at 12 servers: query p99 of 46 to 56 ms and write p50 of 66 to 79 ms, with the tunnel's processes above the JVM in
+`top`. The first guess, slow syncs, was wrong: they took 0.8 ms.
+
+Four changes were made together, so their shares are not known: one connection per pair of servers in place of one each
+way, whose bare acknowledgements doubled the packets; commit notices to a home's followers ride on the next append; a
+server whose ranges are all writable says so, which saves homes asking about each; and `replication.pace-us=5000`. The
+second run also had one load thread in place of two. Query p99 fell to 22 ms and write p50 to 50 ms.
+
+## Laying out a large import
+
+Seen at 148 servers: 150 s after the start 0.3 million items were in, and three servers held 49 times the mean. The layout
+cut the ground into about 1,000 pieces while it was still on its first three servers, and ordered up to 150 moves from each
+at once. Ranges there kept losing their leaders, and so did the control range, which dropped the plan. At 46 servers the
+same code had worked. Now the first cut makes about two pieces a server, 60 move at a time, and the wait grows with the
+cluster. With that, and elections of 0.8 s in place of 0.5, 154 servers were laid out in about a minute (1,457 ranges, 2,548
+moves), and took 77 million items with 2 more moves, no split, and the fullest server at 1.12 times the mean. The plan
+still lives only in the control leader's memory.
+
+## The stadium, on servers that are already full: not solved
+
+At 46 servers and 25,000 operations a second, the stadium's servers refused queries from 7 s into the surge until the run
+ended; 3.5% of the run's queries failed. The busiest stayed at 3 to 5 times the mean. Part of that was later found to be the
+decoding of notes ([stadium.md](stadium.md)); that fix came after both runs here.
+
+At 154 we guessed that the thresholds were too high for such slow servers, and lowered `range.hot-writes` to 400 and
+`range.hot-read-ms` to 40. That was wrong, or not enough. In the surge's first minute there were 92 splits but only 34
+moves, and the five hottest ranges were still on the same three servers. Those were so saturated that their ranges kept
+losing leaders, and a move needs its leader for several steps. A quarter of all operations failed, among them writes
+refused by homes as overloaded: a change that waits for a swamped range keeps its place in its home's limit, which all
+ground shares. No checked answer was wrong.
+
+What we would try next: shed reads before Raft's messages starve, judging by the delay of those messages rather than by
+the search queue; add a hot range's new reader before anything is removed; and give each ground range its own share of a
+home's limit.
+
+## Idle ranges
+
+With 561 replicas an idle server used 5.3% of a core, nearly all of it cache misses in one heartbeat per range per tick.
+Letting idle ranges skip ticks while their servers hear each other gave 3.2%. Shortening the lease from 1.6 to 1.2 s, for
+quicker failover, then raised it to 4.1%, since renewals are what is left. All three were taken on a busy machine. Getting
+under 2% needs one lease for all the idle ranges of a pair of servers.
+
+## Real power loss
+
+`meander check` ran for 150 s against six servers on six machines, at commit 91395f0, through three single power losses,
+one of all six within seconds of each other (cut off from one another first), a two-way and a one-way partition, and a clock
+put forward three hours. Unsynced writes were really dropped. All five promises held, over 34,369 saved writes, 9,014
+searches, 4,544 chased items, 55 splits, 37 merges and 119 replica moves.
+
+The lowered thresholds had a price too: rewriting the 7.7 million bikes between runs set off 7,000 load splits, all merged
+away again within minutes.
+
+## A zone cut off
+
+At 154 servers and half the load, one zone was cut off for 28 s. No checked answer was wrong and the cluster was whole
+afterwards, but 5,211 queries, 0.3% of those in that time, failed for want of a majority. The errors name one server in a
+surviving zone, which lost half its core to the host in those seconds, so its ranges had one sound replica. We did not
+confirm that all the failures were its.
