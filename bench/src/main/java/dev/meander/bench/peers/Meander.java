@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three servers with their defaults, through the Java client. */
@@ -89,11 +90,20 @@ final class Meander implements Contender {
         }
 
         @Override
-        public void move(List<Move> moves) {
-            moves.stream()
-                    .map(move -> client.write(put(Places.MAIN, move)))
-                    .toList()
-                    .forEach(CompletableFuture::join);
+        public void move(List<Move> moves) throws IOException {
+            List<Write> writes =
+                    moves.stream().map(move -> put(Places.MAIN, move)).toList();
+            List<CompletableFuture<Boolean>> saved = writes.stream()
+                    .map(write -> client.write(write).handle((_, failure) -> failure == null))
+                    .toList();
+            // An overloaded server refuses a single write, where a batch waits for it. The refusal's cost counts.
+            List<Write> again = IntStream.range(0, writes.size())
+                    .filter(i -> !saved.get(i).join())
+                    .mapToObj(writes::get)
+                    .toList();
+            if (!again.isEmpty() && !client.batch(again).join().stream().allMatch(Outcome::saved)) {
+                throw new IOException("Meander did not save a move");
+            }
         }
 
         @Override
