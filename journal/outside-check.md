@@ -38,6 +38,15 @@ in both cases (`StatusTest`). No item was at risk.
 
 I expected violations of the rules that depend on time, the refusals from 5 s and the former owners. There were none.
 
+The last two runs were on eca4f8a, side by side with the linters and the test suite, each with all 14 faults. All five promises held.
+
+| Seed | Servers | Writes saved | Searches | Moves under a search | Splits, merges, replica moves | Violations |
+|---|---|---|---|---|---|---|
+| 101 | 6 | 105,411 | 31,798 | 31,079 | 92, 55, 353 | 0 |
+| 102 | 6 | 101,345 | 30,499 | 30,087 | 92, 55, 305 | 0 |
+
+The same code passed all 709 tests, with 2,000 seeds. The linters refused one loop in a test, which the next commit of code rewrites.
+
 ## By hand
 
 | Tried | Result |

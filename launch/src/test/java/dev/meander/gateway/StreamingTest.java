@@ -64,7 +64,8 @@ class StreamingTest {
         try (Socket socket = Http.open(rig.http.port(), REQUEST)) {
             socket.shutdownOutput();
             StringBuilder answer = new StringBuilder();
-            for (byte[] burst; (burst = socket.getInputStream().readNBytes(5 << 20)).length > 0; ) {
+            InputStream in = socket.getInputStream();
+            for (byte[] burst = in.readNBytes(5 << 20); burst.length > 0; burst = in.readNBytes(5 << 20)) {
                 answer.append(new String(burst, UTF_8));
                 // Lets the socket fill, so that the gateway has to wait for it again.
                 Thread.sleep(200);
