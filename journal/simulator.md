@@ -64,6 +64,8 @@ What remains:
   but its reason misleads: 530089 first looked like a leak of pending writes.
 - A write that stays in doubt for longer than the retention can still end unknown.
 
+After those fixes, 6,000 new seeds (from 700,001) passed on 4e6bc67. The 100,160 were not run again.
+
 ## Wrong guesses
 
 - Three thousand seeds without a wrong answer felt like enough. The lost write came at seed 3,032.
