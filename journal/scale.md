@@ -15,7 +15,7 @@ Seen at 12 servers: query p99 of 46 to 56 ms and write p50 of 66 to 79 ms, with 
 `top`. The first guess, slow syncs, was wrong: they took 0.8 ms.
 
 Four changes were made together, so their shares are not known: one connection per pair of servers in place of one each
-way, whose bare acknowledgements doubled the packets; commit notices to a home's followers ride on the next append; a
+way, whose bare acknowledgements we took to be up to half the packets (not counted); commit notices to a home's followers ride on the next append; a
 server whose ranges are all writable says so, which saves homes asking about each; and `replication.pace-us=5000`. The
 second run also had one load thread in place of two. Query p99 fell to 22 ms and write p50 to 50 ms.
 

@@ -42,7 +42,7 @@ public final class Calls {
     }
 
     /**
-     * Makes this a server's end, on which each link to another server carries requests both ways. That halves the
+     * Makes this a server's end, on which each link to another server carries requests both ways. That saves
      * packets, since each direction's data acknowledges the other's. Returns the handler for accepted links.
      */
     public Link.Handler serve(String ownAddress, Link.Handler requests) {
