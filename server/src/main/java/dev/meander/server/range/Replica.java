@@ -1,7 +1,6 @@
 package dev.meander.server.range;
 
 import static com.google.common.base.Preconditions.checkState;
-import static dev.meander.server.base.Counters.Event.ELECTIONS_WON;
 
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
@@ -9,34 +8,20 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
-import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
-import dev.meander.server.base.Protos;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
-import dev.meander.wire.LogEntry;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.ReplicaRecord;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
-public final class Replica implements Output {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-    /** Longer than any election that a majority would need. */
-    private static final long NO_MAJORITY_NANOS = 3_000_000_000L;
-
-    private static final long APPLY_BYTES_PER_TURN = 256 << 10;
-    private static final long MAX_BEHIND_BYTES = 4 << 20;
-
+public final class Replica {
     /** Why a replica takes no part in its group. */
     enum Standing {
         ACTIVE,
@@ -52,24 +37,17 @@ public final class Replica implements Output {
     private final long self;
     private final Raft raft;
     private final RangeKind kind;
+    private final Applier applier;
+    private final Outlet outlet;
+    private final Role role;
     final Reader reader;
     final LogKeeper logKeeper = new LogKeeper(this);
 
     private RangeDescriptor descriptor;
     private Span span;
     private RangeState state;
-    private long applied;
     private long complete;
-    private @Nullable Leadership leadership;
-    private long electedTerm;
-    private long electedNanos;
-    private long leaderSeenNanos;
-    private boolean leaderless;
-    private long announcedTerm;
     private long leaderLogBase;
-    /** A synced write of entries that Raft has yet to be told of, or 0. */
-    private long withheldToken;
-
     private long tickedIndex;
 
     Standing standing;
@@ -92,7 +70,6 @@ public final class Replica implements Output {
         this.kind = RangeKind.of(descriptor);
         this.state = state;
         this.standing = standing;
-        this.applied = record.getRaft().getBaseIndex();
         this.raft = new Raft(
                 descriptor.getId(),
                 self,
@@ -101,7 +78,9 @@ public final class Replica implements Output {
                 (int) services.settings().get(Setting.ELECTION_TICKS),
                 services.loop().random());
         this.reader = new Reader(this);
-        this.leaderSeenNanos = services.loop().nanos();
+        this.applier = new Applier(this, record.getRaft().getBaseIndex());
+        this.outlet = new Outlet(this);
+        this.role = new Role(this);
     }
 
     public long id() {
@@ -125,13 +104,12 @@ public final class Replica implements Output {
     }
 
     public long applied() {
-        return applied;
+        return applier.applied();
     }
 
     /** Present while this replica leads and has applied everything from earlier terms. */
     public Optional<Leadership> leadership() {
-        boolean current = leadership != null && raft.isLeader() && raft.term() == electedTerm;
-        return current ? Optional.ofNullable(leadership) : Optional.empty();
+        return role.leadership();
     }
 
     /** Whether it may answer queries now. Check after the request has arrived, and then read. */
@@ -186,7 +164,7 @@ public final class Replica implements Output {
 
     /** The answer to a request that only a leader can serve. */
     public Failure notLeader() {
-        boolean lost = raft.leader() == 0 && services.loop().nanos() - leaderSeenNanos > NO_MAJORITY_NANOS;
+        boolean lost = role.lacksMajority(services.loop().nanos());
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
                 .setMessage("range " + id() + (lost ? " has no majority" : " is not led here"))
@@ -214,8 +192,13 @@ public final class Replica implements Output {
         return self;
     }
 
+    /** How far the log is known to be complete: no replica can answer without it. */
+    long complete() {
+        return complete;
+    }
+
     long appliedTerm() {
-        return raft.termAt(applied);
+        return raft.termAt(applied());
     }
 
     long leaseNanos() {
@@ -235,7 +218,7 @@ public final class Replica implements Output {
                 .setRange(descriptor)
                 .setReplica(self)
                 .setMeta(state.meta())
-                .setRaft(raft.state(applied))
+                .setRaft(raft.state(applied()))
                 .build();
     }
 
@@ -266,21 +249,12 @@ public final class Replica implements Output {
 
     void tick(long nowNanos, boolean renewLease) {
         raft.tick();
-        if (raft.leader() != 0) {
-            leaderSeenNanos = nowNanos;
-        }
-        if (leaderless != (nowNanos - leaderSeenNanos > NO_MAJORITY_NANOS)) {
-            leaderless = !leaderless;
-            LOG.warn(
-                    "range {} {}",
-                    id(),
-                    leaderless ? "has no leader: this server cannot reach a majority of it" : "has a leader again");
-        }
+        role.tick(nowNanos);
         if (kind == RangeKind.GROUND) {
             reader.tick(nowNanos, renewLease);
         }
         leadership().ifPresent(leader -> leader.tick(nowNanos));
-        long dropTo = Math.min(applied, leaderLogBase);
+        long dropTo = Math.min(applied(), leaderLogBase);
         if (raft.isLeader()) {
             // Also before it has committed in its term: the majority for that may need a snapshot first.
             logKeeper.tick(nowNanos);
@@ -288,7 +262,7 @@ public final class Replica implements Output {
             raft.compact(dropTo);
         }
         state.tidy(replicas.persistence.changes());
-        idle = tickedIndex == applied
+        idle = tickedIndex == applied()
                 && raft.leader() != 0
                 && Leadership.isSteady(descriptor)
                 && (kind != RangeKind.GROUND || reader.lease.remainingNanos(nowNanos) > leaseNanos() / 2);
@@ -300,92 +274,18 @@ public final class Replica implements Output {
     void advance() {
         long now = services.loop().nanos();
         idle &= tickedIndex == raft.lastIndex() && raft.leader() != 0;
-        followRole(now);
-        applyCommitted(now);
+        role.follow(now);
+        applier.applyCommitted(now);
         if (standing != Standing.ACTIVE) {
             return;
         }
-        if (withheldToken != 0 && !isBehind()) {
-            raft.persisted(withheldToken);
-            withheldToken = 0;
-            wake();
-        }
-        if (leadership == null && raft.isLeader() && applied >= raft.termStart()) {
-            leadership = new Leadership(this, electedNanos);
-        }
-        if (leadership != null) {
-            complete = Math.max(complete, leadership.advance(now));
-        }
-        state.progressed(applied, complete, now);
+        outlet.releaseIfCaughtUp();
+        complete = Math.max(complete, role.lead(now));
+        state.progressed(applied(), complete, now);
         if (kind == RangeKind.GROUND) {
             reader.progressed();
         }
-        raft.flush(this);
-    }
-
-    private void followRole(long nowNanos) {
-        if (leadership().isEmpty()) {
-            resign();
-        }
-        if (raft.isLeader() && raft.term() != electedTerm) {
-            electedTerm = raft.term();
-            electedNanos = nowNanos;
-            services.counters().count(ELECTIONS_WON);
-        }
-        if (raft.leader() != 0 && raft.term() != announcedTerm) {
-            announcedTerm = raft.term();
-            services.map().learn(hint());
-        }
-    }
-
-    private void applyCommitted(long nowNanos) {
-        long budget = APPLY_BYTES_PER_TURN;
-        while (applied < raft.commit() && standing == Standing.ACTIVE && !replicas.residency.isLoading(this)) {
-            if (budget < 0) {
-                replicas.wakeLater(this);
-                return;
-            }
-            LogEntry entry = raft.entry(applied + 1);
-            Command command = leadership == null ? null : leadership.proposed(applied + 1);
-            if (command == null) {
-                command = Protos.parse(Command.parser(), entry.getCommand());
-            }
-            if (needsRows(command) && (!use(nowNanos) || replicas.persistence.isBacklogged())) {
-                return;
-            }
-            budget -= entry.getCommand().size();
-            applied++;
-            replicas.persistence.changed(this);
-            Object result = apply(entry, command);
-            reader.lease.applied(applied);
-            if (leadership != null) {
-                leadership.applied(applied, result);
-            }
-        }
-    }
-
-    private static boolean needsRows(Command command) {
-        return command.hasSteps() || command.hasHome() || command.hasForget() || command.hasSplit();
-    }
-
-    private @Nullable Object apply(LogEntry entry, Command command) {
-        if (entry.hasMembers()) {
-            describe(descriptor.toBuilder()
-                    .setMembers(entry.getMembers())
-                    .setGeneration(descriptor.getGeneration() + 1)
-                    .build());
-        }
-        switch (command.getActionCase()) {
-            case REDESCRIBE -> describe(command.getRedescribe());
-            case SPLIT -> Reshaping.split(this, command.getSplit().getPartsList());
-            case MERGE -> Reshaping.merge(this, command.getMerge());
-            case ACTION_NOT_SET -> {}
-            default -> {
-                checkState(descriptor.getFrozenInto() == 0, "range %s changes behind its freeze", id());
-                return state.apply(command, replicas.persistence.changes());
-            }
-        }
-        return null;
+        raft.flush(outlet);
     }
 
     void describe(RangeDescriptor next) {
@@ -419,7 +319,7 @@ public final class Replica implements Output {
                 record.getRaft().getBaseIndex(),
                 record.getRaft().getBaseTerm(),
                 record.getRange().getMembers());
-        applied = record.getRaft().getBaseIndex();
+        applier.jumpTo(record.getRaft().getBaseIndex());
         replaceState(next);
         if (record.getRange().getGeneration() > descriptor.getGeneration()) {
             describe(record.getRange());
@@ -427,40 +327,6 @@ public final class Replica implements Output {
     }
 
     void resign() {
-        Leadership ended = leadership;
-        leadership = null;
-        if (ended != null) {
-            ended.end();
-        }
-    }
-
-    @Override
-    public void send(RaftMessage.Builder message) {
-        if (raft.isLeader()) {
-            message.setComplete(complete).setLogBase(raft.baseIndex());
-        }
-        // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
-        boolean commitNotice = message.getType() == RaftMessage.Type.APPEND && message.getEntriesCount() == 0;
-        peers().send(message.build(), kind != RangeKind.HOME || !commitNotice);
-    }
-
-    @Override
-    public void persist(RaftState change, long token) {
-        boolean hasEntries = change.getEntriesCount() > 0;
-        replicas.persistence.log(this, change, () -> {
-            if (hasEntries && isBehind()) {
-                withheldToken = token;
-            } else {
-                raft.persisted(token);
-            }
-            wake();
-        });
-    }
-
-    /** A follower that is far behind in applying acknowledges nothing, so its leader's window bounds its log. */
-    private boolean isBehind() {
-        return !raft.isLeader()
-                && applied < raft.commit()
-                && (replicas.persistence.isBacklogged() || raft.committedBytesAfter(applied) > MAX_BEHIND_BYTES);
+        role.resign();
     }
 }

@@ -1,0 +1,92 @@
+package dev.meander.server.range;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.meander.raft.Raft;
+import dev.meander.server.base.Protos;
+import dev.meander.server.range.Replica.Standing;
+import dev.meander.wire.Command;
+import dev.meander.wire.LogEntry;
+import dev.meander.wire.RangeDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a replica's committed entries, as far as its rows are in memory and the checkpoints keep up. */
+final class Applier {
+    private static final long BYTES_PER_TURN = 256 << 10;
+
+    private final Replica replica;
+    private final Replicas replicas;
+    private final Raft raft;
+    private long applied;
+
+    Applier(Replica replica, long applied) {
+        this.replica = replica;
+        this.replicas = replica.replicas();
+        this.raft = replica.raft();
+        this.applied = applied;
+    }
+
+    long applied() {
+        return applied;
+    }
+
+    /** For a snapshot. */
+    void jumpTo(long index) {
+        applied = index;
+    }
+
+    void applyCommitted(long nowNanos) {
+        long budget = BYTES_PER_TURN;
+        while (applied < raft.commit()
+                && replica.standing == Standing.ACTIVE
+                && !replicas.residency.isLoading(replica)) {
+            if (budget < 0) {
+                replicas.wakeLater(replica);
+                return;
+            }
+            Leadership leadership = replica.leadership().orElse(null);
+            LogEntry entry = raft.entry(applied + 1);
+            Command command = leadership == null ? null : leadership.proposed(applied + 1);
+            if (command == null) {
+                command = Protos.parse(Command.parser(), entry.getCommand());
+            }
+            if (needsRows(command) && (!replica.use(nowNanos) || replicas.persistence.isBacklogged())) {
+                return;
+            }
+            budget -= entry.getCommand().size();
+            applied++;
+            replicas.persistence.changed(replica);
+            Object result = apply(entry, command);
+            replica.reader.lease.applied(applied);
+            if (leadership != null) {
+                leadership.applied(applied, result);
+            }
+        }
+    }
+
+    private static boolean needsRows(Command command) {
+        return command.hasSteps() || command.hasHome() || command.hasForget() || command.hasSplit();
+    }
+
+    private @Nullable Object apply(LogEntry entry, Command command) {
+        if (entry.hasMembers()) {
+            RangeDescriptor range = replica.descriptor();
+            replica.describe(range.toBuilder()
+                    .setMembers(entry.getMembers())
+                    .setGeneration(range.getGeneration() + 1)
+                    .build());
+        }
+        switch (command.getActionCase()) {
+            case REDESCRIBE -> replica.describe(command.getRedescribe());
+            case SPLIT -> Reshaping.split(replica, command.getSplit().getPartsList());
+            case MERGE -> Reshaping.merge(replica, command.getMerge());
+            case ACTION_NOT_SET -> {}
+            default -> {
+                checkState(
+                        replica.descriptor().getFrozenInto() == 0, "range %s changes behind its freeze", replica.id());
+                return replica.state().apply(command, replicas.persistence.changes());
+            }
+        }
+        return null;
+    }
+}
