@@ -268,7 +268,7 @@ final class Branch extends Node {
         add(slot + 1, rest);
     }
 
-    private boolean mergeWithNext(int slot) {
+    boolean mergeWithNext(int slot) {
         if (slot < 0 || slot + 1 >= size) {
             return false;
         }

@@ -118,6 +118,20 @@ public final class GroundIndex {
         return rest;
     }
 
+    /** Undoes a split: takes over the trees of an index whose keys are all higher, and which must not be used again. */
+    public void absorb(GroundIndex higher) {
+        mayRepeat |= higher.mayRepeat;
+        for (Layer next : higher.layers.values()) {
+            Layer layer = layers.putIfAbsent(next.name, next);
+            if (layer != null) {
+                mayRepeat = mayRepeat || Overlap.between(layer.root, next.root);
+                tally(layer, -1);
+                layer.absorb(next);
+            }
+            tally(layer == null ? next : layer, 1);
+        }
+    }
+
     public long count() {
         return count;
     }

@@ -21,8 +21,7 @@ final class Layer {
             root.put(probe, row, true, filling);
         }
         if (root.size > Branch.MAX_CHILDREN) {
-            Branch above = new Branch(2);
-            above.add(0, root);
+            Branch above = above(root);
             above.cutIfOverfull(0, true);
             root = above;
         }
@@ -40,6 +39,31 @@ final class Layer {
         rest.shorten();
         shorten();
         return rest;
+    }
+
+    /** Neither may be empty. */
+    void absorb(Layer higher) {
+        Branch next = higher.root;
+        while (height(root) < height(next)) {
+            root = above(root);
+        }
+        while (height(next) < height(root)) {
+            next = above(next);
+        }
+        root = above(root);
+        root.add(1, next);
+        root.mergeWithNext(0);
+        shorten();
+    }
+
+    private static Branch above(Branch child) {
+        Branch above = new Branch(2);
+        above.add(0, child);
+        return above;
+    }
+
+    private static int height(Node node) {
+        return node instanceof Branch branch ? 1 + height(branch.children[0]) : 0;
     }
 
     boolean isEmpty() {

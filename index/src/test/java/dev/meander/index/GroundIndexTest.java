@@ -26,6 +26,9 @@ class GroundIndexTest {
                 world.churn(seed % 10 == 0 ? 50_000 : 4000, removeShare);
                 assertSound(world);
                 world.ranges.split(world.someKey());
+                world.ranges.split(world.someKey());
+                assertSound(world);
+                world.ranges.merge(world.someKey());
                 assertSound(world);
             }
             List<Item> rest = new ArrayList<>(world.items.values());
@@ -34,6 +37,20 @@ class GroundIndexTest {
             assertSound(world);
             rest.forEach(world::remove);
             world.ranges.byStart.values().forEach(index -> assertEquals(0, index.memoryBytes()));
+        }
+    }
+
+    @Test
+    void aMergeMayRepeatOnlyIfOneNameIsOnBothSides() {
+        for (String id : List.of("id7", "another")) {
+            Ranges ranges = new Ranges();
+            IntStream.range(0, 500).forEach(i -> ranges.put(Item.of("l", "id" + i, 0.5, 8, 1, 10)));
+            Item far = Item.of("l", id, 0.5, 100, 2, 10);
+            ranges.split(far.key());
+            ranges.put(far);
+            ranges.merge(far.key());
+            assertEquals(501, ranges.at(far.key()).count());
+            assertEquals(id.equals("id7"), ranges.at(far.key()).mayRepeat());
         }
     }
 

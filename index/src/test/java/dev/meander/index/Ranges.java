@@ -24,6 +24,15 @@ final class Ranges {
         }
     }
 
+    /** Merges the range that holds the key into the one before it, if any. */
+    void merge(Key key) {
+        Key start = byStart.floorKey(key);
+        if (Key.FIRST.isBefore(start)) {
+            GroundIndex higher = byStart.remove(start);
+            at(start).absorb(higher);
+        }
+    }
+
     /** What a server that holds every range offers a request for these spans. */
     Ground ground(List<Span> asked) {
         return (key, limit) -> {

@@ -2,6 +2,7 @@ package dev.meander.server.ground;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.stream.Stream;
 
 /** When this replica learned that its notes were complete, by note number. It starts out knowing of none. */
 final class Completions {
@@ -62,6 +63,26 @@ final class Completions {
         Completions copy = new Completions();
         copy.samples.addAll(samples);
         return copy;
+    }
+
+    /**
+     * For a merged range, whose two series of numbers interleave: a number was complete once it was so on both sides.
+     * The other arguments are each side's last number.
+     */
+    Completions mergedWith(long last, Completions other, long otherLast) {
+        Completions merged = new Completions();
+        long highest = Math.max(last, otherLast);
+        Stream.concat(samples.stream(), other.samples.stream())
+                .mapToLong(Sample::nanos)
+                .sorted()
+                .skip(Math.max(0, samples.size() + other.samples.size() - MAX_SAMPLES))
+                .forEach(nanos -> {
+                    long mine = completeBefore(nanos + 1);
+                    long theirs = other.completeBefore(nanos + 1);
+                    merged.samples.add(new Sample(
+                            nanos, Math.min(mine < last ? mine : highest, theirs < otherLast ? theirs : highest)));
+                });
+        return merged;
     }
 
     /** Drops every other sample of the older half, so that precision falls with age. */

@@ -261,6 +261,15 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public void takeOver(RangeState lower, RangeState higher) {
+        GroundState left = (GroundState) lower;
+        GroundState right = (GroundState) higher;
+        left.index().absorb(right.index());
+        adopt(left.index(), left.notes.mergedWith(right.notes), left.index().mayRepeat());
+        completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);
+    }
+
+    @Override
     public List<Key> quantiles(int parts) {
         return index().quantiles(parts);
     }

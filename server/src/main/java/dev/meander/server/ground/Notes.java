@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +48,29 @@ final class Notes {
     void sort() {
         if (pages.stream().anyMatch(page -> !page.key.equals(start))) {
             unsorted = List.copyOf(pages);
-            List<Position> all = takeAll();
-            all.sort(Comparator.comparingLong(note -> note.page.number(note.end)));
-            all.forEach(this::copy);
+            interleave();
         }
+    }
+
+    /** What loading the pages of both would give. Both must have been saved, and are not to be used again. */
+    Notes mergedWith(Notes higher) {
+        if (higher.pages.isEmpty()) {
+            return this;
+        }
+        Notes merged = new Notes(start);
+        merged.unsorted = Stream.of(this, higher)
+                .flatMap(side -> (side.unsorted.isEmpty() ? side.pages : side.unsorted).stream())
+                .toList();
+        merged.pages.addAll(pages);
+        merged.pages.addAll(higher.pages);
+        merged.interleave();
+        return merged;
+    }
+
+    private void interleave() {
+        List<Position> all = takeAll();
+        all.sort(Comparator.comparingLong(note -> note.page.number(note.end)));
+        all.forEach(this::copy);
     }
 
     /** Before any change. Not done by {@link #sort}, so that what is stored depends on the log alone. */

@@ -65,6 +65,10 @@ final class Grants {
     void receive(ReaderReport report) {
         Holder holder = holder(report.getFrom());
         holder.applied = Math.max(holder.applied, report.getApplied());
+        // At this generation it gets no grant, so it cannot have had another since it gave them up.
+        if (report.getReleasedAt() == replica.descriptor().getGeneration()) {
+            holder.issued.clear();
+        }
         if (report.getTicket() == 0) {
             return;
         }
@@ -173,8 +177,7 @@ final class Grants {
             return false;
         }
         if (holder.replica == range.getLeaving()) {
-            // It serves until its successor does.
-            if (range.getJoining() == 0 || range.getReadersList().contains(range.getJoining())) {
+            if (Mover.isRelieved(range, holder.replica)) {
                 return false;
             }
         } else if (holder.replica != range.getJoining()

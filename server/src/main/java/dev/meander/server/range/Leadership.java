@@ -199,8 +199,9 @@ public final class Leadership {
 
     void receive(ReaderReport report) {
         grants.receive(report);
-        reviewDue |= report.getTicket() != 0
-                && !replica.descriptor().getReadersList().contains(report.getFrom());
+        reviewDue |= report.getReleasedAt() != 0
+                || (report.getTicket() != 0
+                        && !replica.descriptor().getReadersList().contains(report.getFrom()));
         replica.wake();
     }
 

@@ -24,6 +24,11 @@ final class Lease {
         }
     }
 
+    void giveUp() {
+        waiting.clear();
+        endNanos = 0;
+    }
+
     long remainingNanos(long nowNanos) {
         return endNanos - nowNanos;
     }

@@ -17,8 +17,8 @@ import java.util.TreeSet;
 
 /**
  * Merges a ground range with its right neighbour on the same nodes. The left range logs its intent, which pins its
- * members; the right range logs a freeze; once every node has that freeze on its disk, and so has stopped answering, the
- * left range logs the merge. Otherwise it logs that it gives up, and only then thaws the right range.
+ * members; the right range logs a freeze; once every node has that freeze on its disk, and so no longer answers by the right
+ * range's lease alone, the left range logs the merge. Otherwise it logs that it gives up, and only then thaws the right range.
  */
 final class Merger {
     private static final long PATIENCE_NANOS = 1_500_000_000L;
@@ -144,6 +144,17 @@ final class Merger {
             right.redescribe(range.toBuilder().clearFrozenInto().clearFrozenAt());
         }
         right.peers().to(fromNode).addHints(right.hint());
+    }
+
+    /**
+     * Whether a frozen replica is sure to miss no write. The merged range's writes wait for this server as long as the
+     * absorbing replica here holds a lease, and that one has not come to the merge yet.
+     */
+    static boolean holdsUpWrites(Replica right, long nowNanos) {
+        Replica left = right.replicas().get(right.descriptor().getFrozenInto());
+        return left != null
+                && left.descriptor().getGeneration() <= right.descriptor().getFrozenAt()
+                && left.reader.lease.remainingNanos(nowNanos) > 0;
     }
 
     /** Tells the absorbing range's leader, if this replica's freeze is on the disk. */

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a replica: log the intent, add a learner, let it catch up, let the old replica's lease run out, swap the two in
+ * Moves a replica: log the intent, add a learner, let it catch up, take the old replica's lease back, swap the two in
  * a joint configuration. Each step follows from the descriptor alone, so a new leader carries on.
  */
 final class Mover {
@@ -33,6 +33,18 @@ final class Mover {
         this.replica = replica;
         this.leadership = leadership;
         this.learnerHeardNanos = replica.services().loop().nanos();
+    }
+
+    /** A replica that is leaving serves until its successor does, and then gives its lease back. */
+    static boolean isRelieved(RangeDescriptor range, long replica) {
+        return replica == range.getLeaving()
+                && (range.getJoining() == 0 || range.getReadersList().contains(range.getJoining()));
+    }
+
+    /** A newcomer asks for no lease while its rows are being loaded, as searches would wait for them. */
+    static boolean isWarmingUp(Replica replica) {
+        return replica.self() == replica.descriptor().getJoining()
+                && replica.replicas().residency.isAwaited(replica);
     }
 
     void begin(Order.Move move) {

@@ -46,6 +46,11 @@ public interface RangeState {
     /** Needs residence. Moves the keys from {@code from} on into a new state. */
     RangeState splitOff(Key from, Changes changes);
 
+    /** Ground only. Becomes resident with the rows of the two resident, saved states that it is a merge of. */
+    default void takeOver(RangeState lower, RangeState higher) {
+        throw new UnsupportedOperationException("only ground merges");
+    }
+
     /** Needs residence. The keys that cut it into even parts. */
     List<Key> quantiles(int parts);
 

@@ -12,7 +12,7 @@ final class Reader {
 
     private final Replica replica;
     /** Hides the time of asking in a ticket, so that a grant to an earlier process or replica means nothing. */
-    private final long salt;
+    private long salt;
 
     private long reported;
     private long reportedTerm;
@@ -63,7 +63,15 @@ final class Reader {
                 .setTerm(replica.raft().term())
                 .setApplied(reported);
         if (ask) {
-            report.setTicket(replica.services().loop().nanos() ^ salt).setReadMicros((float) readMicros.perSecond());
+            if (Mover.isRelieved(replica.descriptor(), replica.self())) {
+                // Grants that are still on their way must not count either.
+                salt = replica.services().loop().random().nextLong();
+                lease.giveUp();
+                report.setReleasedAt(replica.descriptor().getGeneration());
+            } else if (!Mover.isWarmingUp(replica)) {
+                report.setTicket(replica.services().loop().nanos() ^ salt)
+                        .setReadMicros((float) readMicros.perSecond());
+            }
             reportedTerm = replica.appliedTerm();
             reportedGeneration = replica.descriptor().getGeneration();
         }

@@ -114,7 +114,8 @@ public final class Replica {
 
     /** Whether it may answer queries now. Check after the request has arrived, and then read. */
     public boolean mayAnswer(long nowNanos) {
-        return reader.lease.remainingNanos(nowNanos) > 0 && descriptor.getFrozenInto() == 0;
+        return reader.lease.remainingNanos(nowNanos) > 0
+                && (descriptor.getFrozenInto() == 0 || Merger.holdsUpWrites(this, nowNanos));
     }
 
     /** Whether its rows are in memory; if not, they will be soon. */

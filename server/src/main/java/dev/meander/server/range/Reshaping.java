@@ -96,8 +96,7 @@ final class Reshaping {
         }
         replicas.retire(right);
         left.describe(merged);
-        // Only cold ranges merge, so reading the rows again is cheaper than code that joins two indexes.
-        left.replaceState(replicas.states.create(
+        RangeState state = replicas.states.create(
                 left.span(),
                 RangeMeta.newBuilder()
                         .setItems(a.getItems() + b.getItems())
@@ -105,7 +104,11 @@ final class Reshaping {
                         .setMark(Math.max(a.getMark(), b.getMark()))
                         .setForgotten(Math.min(a.getForgotten(), b.getForgotten()))
                         .setFloor(Math.max(a.getFloor(), b.getFloor()))
-                        .build()));
+                        .build());
+        if (left.state().resident() && right.state().resident()) {
+            state.takeOver(left.state(), right.state());
+        }
+        left.replaceState(state);
         if (resident) {
             left.use(left.services().loop().nanos());
         }

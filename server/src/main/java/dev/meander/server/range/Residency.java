@@ -64,6 +64,16 @@ final class Residency {
         }
     }
 
+    /** False if it is resident, or memory is too full for rows that nobody has asked for. */
+    boolean loadIfRoom(Replica replica) {
+        RangeState state = replica.state();
+        boolean fits = !state.resident() && used + state.bytes() + state.items() * BYTES_PER_ITEM < budget * FILL_TO;
+        if (fits) {
+            load(replica);
+        }
+        return fits;
+    }
+
     void cancel(Replica replica) {
         reading.remove(replica);
         wanted.remove(replica);
@@ -87,9 +97,7 @@ final class Residency {
             return;
         }
         for (Replica replica : replicas.all()) {
-            RangeState state = replica.state();
-            if (!state.resident() && used + state.bytes() + state.items() * BYTES_PER_ITEM < budget * FILL_TO) {
-                load(replica);
+            if (loadIfRoom(replica)) {
                 return;
             }
         }

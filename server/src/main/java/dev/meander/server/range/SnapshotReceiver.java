@@ -135,7 +135,7 @@ final class SnapshotReceiver {
         RangeState state = replicas.states.create(span, record.getMeta());
         Changes changes = replicas.persistence.changes();
         if (replica == null) {
-            replicas.create(record, state, false);
+            replicas.residency.loadIfRoom(replicas.create(record, state, false));
         } else {
             changes.deleteRows(replica.span());
             replica.restore(record, state);

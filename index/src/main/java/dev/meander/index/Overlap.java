@@ -1,0 +1,42 @@
+package dev.meander.index;
+
+import java.util.function.LongPredicate;
+
+/** Finds out whether two trees may hold the same name, by the hashes of their rows. */
+final class Overlap {
+    /** Open addressing. The sign bit marks a slot as taken. */
+    private final long[] slots;
+
+    private Overlap(long rows) {
+        slots = new long[4 * Integer.highestOneBit(Math.toIntExact(rows + 1))];
+    }
+
+    static boolean between(Node one, Node other) {
+        if (one.count() > other.count()) {
+            return between(other, one);
+        }
+        Overlap set = new Overlap(one.count());
+        anyHash(one, hash -> {
+            set.slots[set.slotOf(hash)] = hash | Long.MIN_VALUE;
+            return false;
+        });
+        return anyHash(other, hash -> set.slots[set.slotOf(hash)] != 0);
+    }
+
+    private int slotOf(long hash) {
+        int slot = (int) hash & (slots.length - 1);
+        while (slots[slot] != 0 && slots[slot] != (hash | Long.MIN_VALUE)) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private static boolean anyHash(Node node, LongPredicate test) {
+        for (int i = 0; i < node.size; i++) {
+            if (node instanceof Branch branch ? anyHash(branch.children[i], test) : test.test(node.hash(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
