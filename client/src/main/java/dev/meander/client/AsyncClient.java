@@ -22,6 +22,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -31,12 +32,19 @@ import java.util.function.Supplier;
 public final class AsyncClient implements AutoCloseable {
     static final String CLOSED = "the client is closed";
 
+    /** Each is some hundreds of microseconds of work, over which a pass's system calls are spread thin. */
+    private static final int READS_PER_PASS = 128;
+
+    private static final int WRITES_PER_PASS = 1024;
+
     private final Loop loop;
     private final BooleanSupplier onLoop;
     private final ClientOptions options;
     private final Cluster cluster;
     private final Writer writer;
     private final Scope.Group reads = new Scope.Group();
+    private final Intake readIntake;
+    private final Intake writeIntake;
     private volatile boolean closed;
 
     private AsyncClient(Loop loop, Network network, ClientOptions options, BooleanSupplier onLoop) {
@@ -45,6 +53,8 @@ public final class AsyncClient implements AutoCloseable {
         this.options = options;
         this.cluster = new Cluster(loop, network, options.servers());
         this.writer = new Writer(cluster, options);
+        this.readIntake = new Intake(loop, options, "reads", options.maxReads(), READS_PER_PASS);
+        this.writeIntake = new Intake(loop, options, "writes", options.maxWrites(), WRITES_PER_PASS);
     }
 
     /** A client whose methods may be called only on this loop, and run at once. */
@@ -139,7 +149,7 @@ public final class AsyncClient implements AutoCloseable {
     /** Runs the reader on the loop, with the client's cached map, which it must not change or keep. */
     public <T> CompletableFuture<T> readMap(Function<ClusterMap, T> reader) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        run(future::completeExceptionally, () -> {
+        run(readIntake, 1, 0, future::completeExceptionally, deadline -> {
             try {
                 future.complete(reader.apply(cluster.map));
             } catch (RuntimeException e) {
@@ -207,6 +217,8 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private void stop() {
+        readIntake.close();
+        writeIntake.close();
         List.copyOf(reads.active).forEach(scope -> scope.fail(closedError()));
         writer.close();
         cluster.close();
@@ -227,8 +239,12 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private void submit(List<Write> writes, PendingWrite.Caller caller, CompletableFuture<?> future) {
-        run(future::completeExceptionally, () -> {
-            if (!writer.submit(writes, caller)) {
+        long bytes = 0;
+        for (Write write : writes) {
+            bytes += write.value.length;
+        }
+        run(writeIntake, writes.size(), bytes, future::completeExceptionally, deadline -> {
+            if (!writer.submit(writes, caller, deadline)) {
                 future.completeExceptionally(MeanderException.onLoop(
                         ErrorCode.OVERLOADED, "this client has too many writes in progress (maxWrites, or 256 MiB)"));
             }
@@ -256,9 +272,9 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private void open(Consumer<MeanderException> onFailure, Consumer<Scope> start) {
-        run(onFailure, () -> {
+        run(readIntake, 1, 0, onFailure, deadline -> {
             if (reads.active.size() < options.maxReads()) {
-                start.accept(new Scope(cluster, options, reads, onFailure));
+                start.accept(new Scope(cluster, options, reads, deadline, onFailure));
             } else {
                 onFailure.accept(MeanderException.onLoop(
                         ErrorCode.OVERLOADED,
@@ -267,17 +283,14 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
-    private void run(Consumer<MeanderException> onFailure, Runnable task) {
-        try {
-            enter(() -> {
-                if (closed) {
-                    onFailure.accept(closedError());
-                } else {
-                    task.run();
-                }
-            });
-        } catch (RejectedExecutionException e) {
+    /** {@code start} runs on the loop, and takes the call's deadline. */
+    private void run(Intake intake, int size, long bytes, Consumer<MeanderException> onFailure, LongConsumer start) {
+        if (closed) {
             onFailure.accept(closedError());
+        } else if (onLoop.getAsBoolean()) {
+            start.accept(loop.nanos() + options.timeout().toNanos());
+        } else {
+            intake.offer(size, bytes, start, onFailure);
         }
     }
 

@@ -55,7 +55,6 @@ final class Chase extends Fetch {
             }
         });
         newest.clear();
-        progressed();
         resume();
     }
 

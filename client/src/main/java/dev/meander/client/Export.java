@@ -43,6 +43,7 @@ final class Export {
 
     void start() {
         pages.onRoom(() -> {
+            scope.renew();
             List.copyOf(fetches).forEach(Fetch::resume);
             advance();
         });
@@ -52,6 +53,7 @@ final class Export {
     private void advance() {
         while (!scope.hasEnded() && !moved.isEmpty() && gets < MAX_GETS && pages.room() > 0) {
             gets++;
+            scope.renew();
             new Get(scope, moved.remove(), item -> {
                         gets--;
                         item.ifPresent(found -> pages.add(List.of(found)));
@@ -68,6 +70,7 @@ final class Export {
             }
         } else if (fetches.size() < MAX_FETCHES && pages.room() > 0) {
             locating = true;
+            scope.renew();
             LocateRequest request =
                     LocateRequest.newBuilder().setFrom(Wire.of(from)).build();
             new Locate(scope, from, request, this::located).resume();
@@ -81,6 +84,7 @@ final class Export {
             return;
         }
         from = next;
+        scope.renew();
         Set<ItemName> arriving = new HashSet<>();
         List<Item> items = new ArrayList<>();
         for (WireItem item : reply.getArrivingList()) {

@@ -138,7 +138,7 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
             } else if (settle(want, fetched)) {
                 want.settled = true;
                 cluster.outages.served(want.key);
-                progressed();
+                progressed(bulk);
             }
             refused |= !want.settled;
         }

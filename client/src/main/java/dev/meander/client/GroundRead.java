@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import dev.meander.client.routing.Budget;
 import dev.meander.client.routing.Peer;
 import dev.meander.client.routing.Peers;
 import dev.meander.client.routing.Replicas.Routed;
@@ -32,13 +33,15 @@ abstract class GroundRead<W extends Routed> extends Operation {
         /** Its work is open again for others, though its reply is still welcome. */
         boolean overdue;
 
+        private final Budget hedges;
         private long reviewNanos;
         private boolean timed;
 
-        private Ask(Peer peer, List<W> work, long sentNanos) {
+        private Ask(Peer peer, List<W> work, long sentNanos, Budget hedges) {
             this.peer = peer;
             this.work = work;
             this.sentNanos = sentNanos;
+            this.hedges = hedges;
         }
     }
 
@@ -50,6 +53,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
     private boolean overloaded;
     private boolean paused;
     private boolean refused;
+    /** It may try the replicas of a range that is out, for this round. */
+    private boolean scouting;
+
     private String lastRefusal = "";
     private @Nullable Route lastRoute;
 
@@ -74,12 +80,13 @@ abstract class GroundRead<W extends Routed> extends Operation {
     final void advance() {
         long now = cluster.loop.nanos();
         if (paused) {
-            progressed();
+            progressed(true);
         }
         if (now >= readmitNanos) {
             excluded.clear();
             readmitNanos = NEVER;
             backingOff = false;
+            scouting = false;
         }
         for (int i = 0; i < asks.size(); i++) {
             review(asks.get(i), now);
@@ -119,16 +126,25 @@ abstract class GroundRead<W extends Routed> extends Operation {
     }
 
     final void ask(Peer peer, List<W> work, Message.Builder request, boolean small) {
+        Route route = work.get(0).route();
+        if (refused && !scouting) {
+            scouting = cluster.outages.mayTry(route.span());
+            if (!scouting) {
+                stranded(route);
+                return;
+            }
+        }
+        Budget hedges = small ? cluster.hedges : cluster.pageHedges;
         boolean hedge = false;
         for (int i = 0; i < asks.size(); i++) {
             hedge |= asks.get(i).overdue;
         }
         if (!hedge) {
-            cluster.hedges.earn();
+            hedges.earn();
             cluster.overloadRetries.earn();
         }
         trace.asked(peer, hedge);
-        Ask ask = new Ask(peer, work, cluster.loop.nanos());
+        Ask ask = new Ask(peer, work, cluster.loop.nanos(), hedges);
         long delay = cluster.hedgeDelay.nanos();
         ask.timed = small;
         ask.reviewNanos = ask.sentNanos + (small ? delay : Math.max(BULK_HEDGE_NANOS, 4 * delay));
@@ -181,7 +197,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
         ask.overdue = ask.overdue
                 || ask.peer.isDown(now)
                 || ask.peer.silenceNanos(now) > FAILOVER_SILENCE_NANOS
-                || (options.hedging() && cluster.hedges.spend());
+                || (options.hedging() && ask.hedges.spend());
         if (age > FAILOVER_SILENCE_NANOS) {
             cluster.peers.watch(ask.peer);
         }

@@ -42,7 +42,7 @@ final class Locate extends Operation {
         }
         if (asked != null && !asked.isDown(now)) {
             cluster.peers.watch(asked);
-            wakeBy(now + WATCH_NANOS);
+            wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
             return;
         }
         Peer peer = route == null ? null : search.next(route, now);
@@ -50,7 +50,7 @@ final class Locate extends Operation {
         if (route != null && peer != null) {
             Message.Builder message = Message.newBuilder().setLocate(request);
             cluster.peers.call(peer, message, ATTEMPT_NANOS, reply -> replied(peer, route, reply));
-            wakeBy(now + WATCH_NANOS);
+            wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
         } else if (cluster.isHopeless(route)) {
             giveUp(route);
         } else {

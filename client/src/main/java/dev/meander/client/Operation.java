@@ -14,14 +14,12 @@ abstract class Operation {
     final ClientOptions options;
     private @Nullable Alarm alarm;
     private long backoffNanos = MIN_BACKOFF_NANOS;
-    private long deadlineNanos;
     private boolean ended;
 
     Operation(Scope scope) {
         this.cluster = scope.cluster;
         this.options = scope.options;
         this.scope = scope;
-        progressed();
     }
 
     /** Does whatever can be done now. Called to start, after each reply, and when an alarm rings. */
@@ -50,14 +48,16 @@ abstract class Operation {
         scope.fail(error);
     }
 
-    /** Starts the timeout anew. */
-    final void progressed() {
-        deadlineNanos = cluster.loop.nanos() + options.timeout().toNanos();
+    /** {@code page}: what has come is part of a long answer. */
+    final void progressed(boolean page) {
+        if (page) {
+            scope.renew();
+        }
         backoffNanos = MIN_BACKOFF_NANOS;
     }
 
     final long nanosLeft() {
-        return deadlineNanos - cluster.loop.nanos();
+        return scope.nanosLeft();
     }
 
     final void wakeBy(long nanos) {
@@ -73,6 +73,6 @@ abstract class Operation {
     final long backOff() {
         long wait = backoffNanos / 2 + cluster.loop.random().nextLong(backoffNanos);
         backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
-        return cluster.loop.nanos() + wait;
+        return cluster.loop.nanos() + Math.min(wait, nanosLeft());
     }
 }

@@ -35,6 +35,10 @@ final class PageQueue<T> implements Pages<T> {
     void fillFrom(Scope scope) {
         this.scope = scope;
         readNanos = loop.nanos();
+        if (finished) {
+            // It was closed while it waited to start.
+            scope.end();
+        }
     }
 
     void onRoom(Runnable onRoom) {

@@ -30,6 +30,14 @@ final class PendingWrite {
     /** Its last attempt was refused as overloaded. */
     boolean overloaded;
 
+    /** How often it has been refused so, and when it may be sent again. */
+    int overloads;
+
+    long notBeforeNanos;
+
+    /** It has been sent alone, to find its home's leader. */
+    boolean scout;
+
     boolean done;
     /** The last thing that a server said against it. */
     String refusal = "";

@@ -42,6 +42,7 @@ class Query extends GroundRead<Piece> {
     private final Runnable onEnd;
     private Area narrowedTo;
     private @Nullable Chase chase;
+    private long readBytes;
     private boolean paging;
     private boolean asked;
 
@@ -251,7 +252,8 @@ class Query extends GroundRead<Piece> {
             ground.reopen(narrowedTo);
             return false;
         }
-        progressed();
+        readBytes += bytes;
+        progressed(paging || reply.getPageFull() || readBytes >= options.pageBytes());
         if (reply.getNotesCount() > 0 && !(first && ground.isEmpty())) {
             if (chase == null) {
                 chase = new Chase(scope, trace, search, results);

@@ -18,18 +18,34 @@ final class Scope {
     private final Group group;
     private final Consumer<MeanderException> onFailure;
     private long heldBytes;
+    private long deadlineNanos;
     private boolean ended;
 
-    Scope(Cluster cluster, ClientOptions options, Group group, Consumer<MeanderException> onFailure) {
+    Scope(
+            Cluster cluster,
+            ClientOptions options,
+            Group group,
+            long deadlineNanos,
+            Consumer<MeanderException> onFailure) {
         this.cluster = cluster;
         this.options = options;
         this.group = group;
+        this.deadlineNanos = deadlineNanos;
         this.onFailure = onFailure;
         group.active.add(this);
     }
 
     boolean hasEnded() {
         return ended;
+    }
+
+    long nanosLeft() {
+        return deadlineNanos - cluster.loop.nanos();
+    }
+
+    /** Starts the timeout anew, which only a long answer may do, for its next page. */
+    void renew() {
+        deadlineNanos = cluster.loop.nanos() + options.timeout().toNanos();
     }
 
     /** Counts memory until the call ends, and fails the call if there is none. */

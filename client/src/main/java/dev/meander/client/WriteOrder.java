@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /** Holds every write that has no outcome yet, and releases those of one name one at a time, in order. */
 final class WriteOrder {
-    private static final long MAX_BYTES = 256L << 20;
+    static final long MAX_BYTES = 256L << 20;
 
     /** The writes that wait behind the released one of their name. */
     private static final class Line {

@@ -27,6 +27,7 @@ final class Writer {
     /** After this long without a write, a lane's refusals say nothing about who leads now. */
     private static final long STALE_ROUND_NANOS = 1_000_000_000;
 
+    private static final int MAX_OVERLOAD_DOUBLINGS = 4;
     private static final int MAX_IDLE_LANES = 16_384;
 
     /** The writes for one home range, which share the search for its leader. */
@@ -36,6 +37,10 @@ final class Writer {
         Route route;
         long notBeforeNanos;
         long filedNanos;
+        /** No queued write's deadline is earlier. */
+        long dueNanos;
+        /** The last round found no leader, so single writes look for one: all of them would swamp the replicas. */
+        boolean leaderless;
 
         Lane(Route route) {
             this.route = route;
@@ -62,11 +67,10 @@ final class Writer {
     }
 
     /** False, with nothing done, if too many writes are waiting. */
-    boolean submit(List<Write> writes, PendingWrite.Caller caller) {
+    boolean submit(List<Write> writes, PendingWrite.Caller caller, long deadline) {
         if (!order.hasRoomFor(writes.size(), options.maxWrites())) {
             return false;
         }
-        long deadline = cluster.loop.nanos() + options.timeout().toNanos();
         for (int i = 0; i < writes.size(); i++) {
             order.add(new PendingWrite(writes.get(i), caller, i, deadline));
         }
@@ -107,9 +111,8 @@ final class Writer {
         delayed.clear();
         long now = cluster.loop.nanos();
         for (Lane lane : waitingLanes) {
-            // Not in deadline order, but nearly: one that is missed now is met when it reaches the front.
-            while (!lane.queue.isEmpty() && lane.queue.element().deadlineNanos <= now) {
-                ready.add(lane.queue.remove());
+            if (lane.dueNanos <= now) {
+                takeLate(lane, now);
             }
         }
         flush();
@@ -118,6 +121,20 @@ final class Writer {
             cluster.loop.schedule(TICK_NANOS, this::tick);
         } else if (lanes.size() > MAX_IDLE_LANES) {
             lanes.clear();
+        }
+    }
+
+    /** A write that is tried again queues behind newer ones, so the late ones can be anywhere. */
+    private void takeLate(Lane lane, long now) {
+        lane.dueNanos = Long.MAX_VALUE;
+        for (int left = lane.queue.size(); left > 0; left--) {
+            PendingWrite pending = lane.queue.remove();
+            if (pending.deadlineNanos <= now) {
+                ready.add(pending);
+            } else {
+                lane.queue.add(pending);
+                lane.dueNanos = Math.min(lane.dueNanos, pending.deadlineNanos);
+            }
         }
     }
 
@@ -143,6 +160,8 @@ final class Writer {
             order.fail(pending, ErrorCode.UNAVAILABLE, AsyncClient.CLOSED);
         } else if (pending.deadlineNanos <= now) {
             expire(pending, route, now);
+        } else if (now < pending.notBeforeNanos) {
+            delayed.add(pending);
         } else if (route == null) {
             if (cluster.isHopeless(null)) {
                 refuse(pending, cluster.unavailable(null, ""));
@@ -161,6 +180,7 @@ final class Writer {
                 waitingLanes.add(lane);
             }
             lane.queue.add(pending);
+            lane.dueNanos = Math.min(lane.dueNanos, pending.deadlineNanos);
         }
     }
 
@@ -196,6 +216,10 @@ final class Writer {
                     ready.add(pending);
                 } else if (!sender.offer(peer, pending)) {
                     break;
+                } else if (lane.leaderless) {
+                    lane.queue.remove().scout = true;
+                    lane.notBeforeNanos = now + TICK_NANOS;
+                    break;
                 }
             }
         }
@@ -226,6 +250,7 @@ final class Writer {
     private void endRound(Lane lane, long now) {
         lane.search.restart();
         lane.notBeforeNanos = now + ROUND_GAP_NANOS;
+        lane.leaderless = true;
         if (cluster.isHopeless(lane.route)) {
             // Later writes get their own round at once, and with it a quick answer.
             lane.notBeforeNanos = now;
@@ -270,6 +295,9 @@ final class Writer {
 
     private void attempted(PendingWrite pending, Peer peer, WriteResult result) {
         flushSoon();
+        if (pending.scout) {
+            scouted(pending, result);
+        }
         if (!result.hasFailure()) {
             cluster.outages.served(pending.write.name.homeKey());
             order.finish(pending, new Outcome(result.getVersion(), result.getExisted(), null));
@@ -300,6 +328,8 @@ final class Writer {
             case NOT_SENT -> delayed.add(pending);
             case OVERLOADED -> {
                 if (pending.caller.isBulk()) {
+                    long wait = TICK_NANOS << Math.min(pending.overloads++, MAX_OVERLOAD_DOUBLINGS);
+                    pending.notBeforeNanos = cluster.loop.nanos() + wait - TICK_NANOS;
                     delayed.add(pending);
                 } else {
                     refuse(pending, failure);
@@ -313,6 +343,17 @@ final class Writer {
                 pending.tour = null;
                 delayed.add(pending);
             }
+        }
+    }
+
+    /** A lane that waits for its single write goes on at once. */
+    private void scouted(PendingWrite pending, WriteResult result) {
+        pending.scout = false;
+        Route route = cluster.map.route(pending.write.name.homeKey());
+        Lane lane = route == null ? null : lanes.get(route.range().getId());
+        if (lane != null && lane.leaderless) {
+            lane.leaderless = result.getFailure().getCode() == Failure.Code.MISROUTED;
+            lane.notBeforeNanos = 0;
         }
     }
 

@@ -41,6 +41,9 @@ final class FakeCluster implements Network {
     /** No server takes a request before then. */
     long pauseUntilNanos;
 
+    /** What making a request costs the client's thread. */
+    long sendNanos;
+
     boolean publishing = true;
     int retentionMs = 30_000;
 
@@ -165,6 +168,7 @@ final class FakeCluster implements Network {
 
         @Override
         public void send(Message request) {
+            loop.spend(sendNanos);
             loop.schedule(HOP_NANOS + server.delayNanos + Math.max(0, pauseUntilNanos - loop.nanos()), () -> {
                 beforeRequest.run();
                 Message reply = closed ? null : server.handle(request);

@@ -49,6 +49,11 @@ final class VirtualLoop implements Loop {
         tasks.add(new Task(now + Math.max(0, delayNanos), order++, task));
     }
 
+    /** The running task takes this long, and all others wait. */
+    void spend(long nanos) {
+        now += nanos;
+    }
+
     void runFor(long nanos) {
         CompletableFuture<Boolean> over = new CompletableFuture<>();
         schedule(nanos, () -> over.complete(true));
@@ -70,7 +75,7 @@ final class VirtualLoop implements Loop {
             if (task == null || task.at > limit) {
                 throw new AssertionError("the call never ended");
             }
-            now = task.at;
+            now = Math.max(now, task.at);
             task.body.run();
         }
     }

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The one thread that owns a server's or a client's state, with its clocks and randomness. Code that takes nothing
- * else from the world runs unchanged in the simulator. Only {@link #execute} may be called from other threads.
+ * else from the world runs unchanged in the simulator. Only {@link #execute} and {@link #nanos} may be called from other threads.
  */
 public interface Loop extends Executor {
     /** Monotonic, and keeps running while the process is paused. Never negative. */

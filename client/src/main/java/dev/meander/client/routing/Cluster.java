@@ -29,6 +29,9 @@ public final class Cluster {
     /** The burst covers the reads that are already on their way when a server freezes. */
     public final Budget hedges = new Budget(0.05, 200);
 
+    /** Apart, since a page costs as much as a hundred small answers and is more often late. */
+    public final Budget pageHedges = new Budget(0.05, 32);
+
     public final Budget overloadRetries = new Budget(0.1, 20);
 
     public Cluster(Loop loop, Network network, List<String> seeds) {

@@ -18,7 +18,15 @@ public final class Outages {
     private static final long FORGET_NANOS = 2_000_000_000L;
     private static final int MAX_OUTAGES = 256;
 
-    private record Outage(long sinceNanos, long lastNanos) {}
+    private static final long TRY_GAP_NANOS = 10_000_000;
+    private static final int TRY_BURST = 10;
+
+    private static final class Outage {
+        long sinceNanos;
+        long lastNanos;
+        /** When the rounds allowed so far will have been earned. */
+        long triedUntilNanos;
+    }
 
     private final Map<Span, Outage> outages = new LinkedHashMap<>();
     private final Loop loop;
@@ -30,12 +38,34 @@ public final class Outages {
     /** Notes that every replica of this span has just been tried in vain. True when it is time to give up. */
     boolean failed(Span span) {
         long now = loop.nanos();
-        Outage old = outages.get(span);
-        long since = old == null || now - old.lastNanos > FORGET_NANOS ? now : old.sinceNanos;
-        if (old != null || outages.size() < MAX_OUTAGES) {
-            outages.put(span, new Outage(since, now));
+        Outage outage = outages.get(span);
+        if (outage == null || now - outage.lastNanos > FORGET_NANOS) {
+            if (outage == null && outages.size() >= MAX_OUTAGES) {
+                return false;
+            }
+            outage = new Outage();
+            outage.sinceNanos = now;
+            outages.put(span, outage);
         }
-        return now - since >= PATIENCE_NANOS;
+        outage.lastNanos = now;
+        return now - outage.sinceNanos >= PATIENCE_NANOS;
+    }
+
+    /**
+     * Whether a read that has been refused may go round the replicas. While the span is out only a few may, or each
+     * waiting read would be dozens of requests to servers that may have lost their leases to overload.
+     */
+    public boolean mayTry(Span span) {
+        Outage outage = outages.get(span);
+        if (outage == null) {
+            return true;
+        }
+        long now = loop.nanos();
+        if (outage.triedUntilNanos > now + TRY_BURST * TRY_GAP_NANOS) {
+            return false;
+        }
+        outage.triedUntilNanos = Math.max(now, outage.triedUntilNanos) + TRY_GAP_NANOS;
+        return true;
     }
 
     public void served(Span span) {

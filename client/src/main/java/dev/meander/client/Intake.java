@@ -1,0 +1,121 @@
+package dev.meander.client;
+
+import dev.meander.protocol.Loop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls on their way from other threads to the loop. The loop starts only a few in each pass, and reads its replies in
+ * between, so what it cannot finish waits here, where it costs nothing. The excess is refused on the caller's thread.
+ */
+final class Intake {
+    /** A caller that has overrun the bound will not be helped by a long queue, so for a while it gets a short one. */
+    private static final long SHORT_WAIT_NANOS = 20_000_000;
+
+    private static final long SHEDDING_NANOS = 1_000_000_000;
+
+    /**
+     * @param size its share of the bound and of a pass
+     * @param start takes the call's deadline
+     */
+    private record Call(long calledNanos, int size, long bytes, LongConsumer start, Consumer<MeanderException> fail) {}
+
+    private final Loop loop;
+    private final long timeoutNanos;
+    private final int maxSize;
+    private final int sizePerPass;
+    private final String refusal;
+    private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+    private final AtomicLong size = new AtomicLong();
+    private final AtomicLong bytes = new AtomicLong();
+    private final AtomicBoolean scheduled = new AtomicBoolean();
+    private volatile long sheddingUntilNanos;
+    private volatile boolean closed;
+
+    Intake(Loop loop, ClientOptions options, String kind, int maxSize, int sizePerPass) {
+        this.loop = loop;
+        this.timeoutNanos = options.timeout().toNanos();
+        this.maxSize = maxSize;
+        this.sizePerPass = sizePerPass;
+        this.refusal = "this client is given more " + kind + " than its thread can start; use several clients";
+    }
+
+    /** From any thread. One of the two is called, once. */
+    void offer(int callSize, long callBytes, LongConsumer start, Consumer<MeanderException> fail) {
+        long now = loop.nanos();
+        if (size.get() + callSize > maxSize || bytes.get() >= WriteOrder.MAX_BYTES || (callSize == 1 && isLate(now))) {
+            refuse(fail, now);
+            return;
+        }
+        size.addAndGet(callSize);
+        bytes.addAndGet(callBytes);
+        calls.add(new Call(now, callSize, callBytes, start, fail));
+        try {
+            startSoon();
+        } catch (RejectedExecutionException e) {
+            closed = true;
+        }
+        if (closed) {
+            close();
+        }
+    }
+
+    void close() {
+        closed = true;
+        for (Call call; (call = take()) != null; ) {
+            call.fail.accept(AsyncClient.closedError());
+        }
+    }
+
+    private boolean isLate(long now) {
+        Call oldest = now < sheddingUntilNanos ? calls.peek() : null;
+        return oldest != null && now - oldest.calledNanos > SHORT_WAIT_NANOS;
+    }
+
+    private void refuse(Consumer<MeanderException> fail, long now) {
+        sheddingUntilNanos = now + SHEDDING_NANOS;
+        fail.accept(MeanderException.onLoop(ErrorCode.OVERLOADED, refusal));
+    }
+
+    private void startSoon() {
+        if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
+            loop.execute(this::startSome);
+        }
+    }
+
+    private void startSome() {
+        try {
+            long now = loop.nanos();
+            Call call;
+            for (int room = sizePerPass; room > 0 && (call = take()) != null; ) {
+                // With little of its time left, a call would take the servers' work and then fail.
+                if (now - call.calledNanos > timeoutNanos / 2) {
+                    refuse(call.fail, now);
+                } else {
+                    room -= call.size;
+                    call.start.accept(call.calledNanos + timeoutNanos);
+                }
+            }
+        } finally {
+            scheduled.set(false);
+            if (!calls.isEmpty()) {
+                startSoon();
+            }
+        }
+    }
+
+    private @Nullable Call take() {
+        Call call = calls.poll();
+        if (call != null) {
+            size.addAndGet(-call.size);
+            bytes.addAndGet(-call.bytes);
+        }
+        return call;
+    }
+}

@@ -1,0 +1,167 @@
+package dev.meander.client;
+
+import static dev.meander.client.VirtualLoop.MS;
+import static dev.meander.wire.Message.BodyCase.LOCATE;
+import static dev.meander.wire.Message.BodyCase.QUERY;
+import static dev.meander.wire.Message.BodyCase.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.wire.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that is given too much, and clients of servers that are. */
+class OverloadTest {
+    private static final Search HERE = Search.circle(10, 10, 1000);
+    private static final long SECOND = 1000 * MS;
+
+    private record Ending(long calledNanos, long tookNanos, Optional<ErrorCode> error) {}
+
+    private final FakeCluster cluster = new FakeCluster(3, 1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 16_384})
+    void aClientGivenThreeTimesWhatItsThreadCanDoKeepsItsPaceAndRefusesTheRestAtOnce(int maxReads) {
+        AsyncClient client = forOtherThreads(
+                options -> options.withTimeout(Duration.ofSeconds(1)).withMaxReads(maxReads));
+
+        // The thread can do 5,000 a second, and as in life a reply costs it more than a request.
+        cluster.sendNanos = MS / 20;
+        List<Ending> endings =
+                offer(15_000, 6, i -> client.search(HERE).thenRun(() -> cluster.loop.spend(3 * MS / 20)));
+
+        assertThat(endings).allMatch(ending -> ending.tookNanos <= SECOND);
+        assertThat(endings).allMatch(ending -> ending.error.orElse(ErrorCode.OVERLOADED) == ErrorCode.OVERLOADED);
+        List<Ending> settled = endings.stream()
+                .filter(ending -> ending.calledNanos >= 2 * SECOND)
+                .toList();
+        assertThat(settled.stream().filter(ending -> ending.error.isEmpty()).count())
+                .isGreaterThan(4 * 4750);
+        assertThat(settled).allMatch(ending -> ending.tookNanos <= (ending.error.isEmpty() ? SECOND / 2 : 0));
+    }
+
+    @Test
+    void aBurstWithinTheBoundsIsServedWholeHoweverLongItWaits() {
+        AsyncClient client = forOtherThreads(options -> options.withMaxReads(5000));
+
+        List<Ending> endings = offer(5000, 1, i -> client.search(HERE).thenRun(() -> cluster.loop.spend(MS / 2)));
+
+        assertThat(endings).allMatch(ending -> ending.error.isEmpty());
+    }
+
+    @Test
+    void theTimeoutCountsFromTheCallAndCoversEveryStep() {
+        AsyncClient client = forOtherThreads(options -> options.withTimeout(Duration.ofMillis(300)));
+        cluster.store.put("a", "x", 10, 10);
+        cluster.server(1).once(LOCATE, (request, serve) -> {
+            cluster.loop.spend(100 * MS);
+            cluster.pauseUntilNanos = 60 * SECOND;
+            return serve.get();
+        });
+        long start = cluster.loop.nanos();
+
+        List<CompletableFuture<?>> calls = List.of(client.get("a", "x"), client.search(HERE), client.delete("a", "y"));
+        cluster.loop.spend(100 * MS);
+        cluster.loop.await(
+                CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).handle((done, error) -> true));
+
+        assertThat(calls.get(0)).isCompletedExceptionally();
+        assertThat(cluster.loop.nanos() - start).isBetween(300 * MS, 350 * MS);
+    }
+
+    @Test
+    void callsThatWaitToStartEndWhenTheirStreamOrTheClientIsClosed() {
+        AsyncClient client = forOtherThreads(options -> options.withMaxReads(200));
+        for (int round = 0; round < 5; round++) {
+            IntStream.range(0, 200).forEach(i -> client.stream(HERE).close());
+            cluster.loop.runFor(100 * MS);
+        }
+        assertThat(cluster.loop.await(client.search(HERE)).size()).isZero();
+
+        List<CompletableFuture<Answer>> calls =
+                IntStream.range(0, 200).mapToObj(i -> client.search(HERE)).toList();
+        client.close();
+
+        calls.forEach(call -> assertThat(cluster.failure(call)).hasMessage(AsyncClient.CLOSED));
+    }
+
+    @Test
+    void queriesThatWaitForLeasesDoNotKeepAsking() {
+        AsyncClient client = cluster.client();
+        List.of(1, 2, 3).forEach(id -> cluster.server(id).leased = false);
+        cluster.loop.schedule(2 * SECOND, () -> cluster.server(3).leased = true);
+
+        List<Ending> endings = offer(2000, 2, i -> client.search(HERE));
+
+        assertThat(endings).allMatch(ending -> ending.error.isEmpty() && ending.tookNanos < 2500 * MS);
+        // One refusal each, then at worst two more on the way to the answer, and the few that keep looking.
+        assertThat(cluster.received(QUERY)).hasSizeLessThan(4 * endings.size());
+    }
+
+    @Test
+    void writesThatWaitForALeaderDoNotKeepAsking() {
+        AsyncClient client = cluster.client();
+        List.of(1, 2, 3).forEach(id -> cluster.server(id).refuse(WRITE, Failure.Code.MISROUTED, 40));
+
+        List<Ending> endings = offer(2000, 1, i -> client.delete("a", "id" + i));
+
+        assertThat(endings).allMatch(ending -> ending.error.isEmpty());
+        assertThat(writesReceived()).isLessThan(endings.size() + 200);
+    }
+
+    @Test
+    void aRefusedBatchIsSentAgainLessAndLessOften() {
+        AsyncClient client = cluster.client(options -> options.withTimeout(Duration.ofSeconds(2)));
+        cluster.server(1).refuse(WRITE, Failure.Code.OVERLOADED, 1000);
+
+        List<Outcome> outcomes = cluster.loop.await(client.batch(List.of(Write.delete("a", "x"))));
+
+        assertThat(outcomes.get(0).error().code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(writesReceived()).isBetween(5, 10);
+    }
+
+    private int writesReceived() {
+        return cluster.received(WRITE).stream()
+                .mapToInt(request -> request.getWrite().getWritesCount())
+                .sum();
+    }
+
+    private AsyncClient forOtherThreads(UnaryOperator<ClientOptions> change) {
+        AsyncClient client = AsyncClient.on(cluster.loop, cluster, change.apply(ClientOptions.of("n:1")), () -> false);
+        cluster.loop.await(client.ready());
+        return client;
+    }
+
+    /** Makes calls at a fixed rate, whatever is unanswered. */
+    private List<Ending> offer(int perSecond, int seconds, IntFunction<CompletableFuture<?>> call) {
+        List<Ending> endings = new ArrayList<>();
+        CompletableFuture<Boolean> all = new CompletableFuture<>();
+        long start = cluster.loop.nanos();
+        for (int i = 0; i < perSecond * seconds; i++) {
+            int index = i;
+            cluster.loop.schedule(i * SECOND / perSecond, () -> {
+                long called = cluster.loop.nanos();
+                CompletableFuture<?> unused = call.apply(index).whenComplete((result, error) -> {
+                    Optional<ErrorCode> code = Optional.ofNullable(error)
+                            .map(thrown -> thrown instanceof MeanderException ? thrown : thrown.getCause())
+                            .map(thrown -> ((MeanderException) thrown).code());
+                    endings.add(new Ending(called - start, cluster.loop.nanos() - called, code));
+                    if (endings.size() == perSecond * seconds) {
+                        all.complete(true);
+                    }
+                });
+            });
+        }
+        cluster.loop.await(all);
+        return endings;
+    }
+}
