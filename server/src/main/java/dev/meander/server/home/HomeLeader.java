@@ -250,7 +250,7 @@ final class HomeLeader {
             change = null;
             Write write = next.write;
             cell = write.getDelete() ? HomeRow.NOWHERE : Geo.cell(write.getLat(), write.getLon());
-            long origin = state.table().get(name).cell();
+            long origin = state.table().cell(name);
             check(cell, () -> check(origin, this::log));
         }
 

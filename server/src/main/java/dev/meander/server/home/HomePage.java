@@ -1,138 +1,208 @@
 package dev.meander.server.home;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import java.util.List;
+import java.util.function.BiConsumer;
 
-/** A few dozen home rows packed in one array. Each is its key's cell (8 bytes), two lengths (2 and 4), name and value. */
+/**
+ * Several hundred home rows, and a hash index over them. Keys are not stored, since a name gives its key again. A write
+ * changes its row in place, so rows move only when the page splits or is rid of removed ones.
+ */
 final class HomePage {
-    private static final int HEADER_BYTES = 14;
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+    /** The cell of a row that is gone, though it keeps its room and its slot. */
+    private static final long REMOVED = -2;
+
+    private static final int OVERHEAD_BYTES = 300;
+    private static final int LEAST_ADDRESS_BITS = 16;
+    private static final double FULL_LOAD = 0.85;
+    /** The index is then rebuilt once between two splits. */
+    private static final double FRESH_LOAD = 0.59;
 
     /** It holds the keys that agree in all but this many low bits. */
     int shift;
 
-    int used;
-    boolean hasReceipts;
+    private HomeSlabs rows;
+    private PageReceipts receipts;
+    /** Probed linearly. A slot is 0, or a row's address plus one, under as many bits of its key as there is room for. */
+    private int[] slots;
 
-    @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
-    private byte sink;
+    private int addressBits = LEAST_ADDRESS_BITS;
+    private int count;
+    private int removedBytes;
 
-    private byte[] data = new byte[0];
-
-    HomePage(int shift) {
+    HomePage(int shift, LayerCodes layers, int expectedRows) {
         this.shift = shift;
+        this.rows = new HomeSlabs(layers);
+        this.receipts = new PageReceipts(0);
+        this.slots = newSlots(expectedRows);
     }
 
-    int capacity() {
-        return data.length;
+    int rowBytes() {
+        return rows.end();
     }
 
-    long key(int at) {
-        return (long) LONG.get(data, at);
+    int memoryBytes() {
+        return OVERHEAD_BYTES + rows.memoryBytes() + receipts.memoryBytes() + Integer.BYTES * slots.length;
     }
 
-    int next(int at) {
-        return at + HEADER_BYTES + nameBytes(at) + valueBytes(at);
+    long cell(long key, byte[] name) {
+        int at = find(key, name);
+        return at < 0 || !exists(at) ? HomeRow.NOWHERE : rows.cell(at);
     }
 
-    byte[] name(int at) {
-        return Arrays.copyOfRange(data, at + HEADER_BYTES, at + HEADER_BYTES + nameBytes(at));
+    HomeRow get(long key, byte[] name) {
+        int at = find(key, name);
+        return at < 0 || rows.cell(at) == REMOVED
+                ? HomeRow.ABSENT
+                : new HomeRow(rows.cell(at), rows.version(at), receipts.of(at));
     }
 
-    ByteBuffer value(int at) {
-        return ByteBuffer.wrap(data, at + HEADER_BYTES + nameBytes(at), valueBytes(at));
-    }
-
-    int nameBytes(int at) {
-        return (char) CHAR.get(data, at + 8);
-    }
-
-    int valueBytes(int at) {
-        return (int) INT.get(data, at + 10);
-    }
-
-    /** Hopping from row to row would wait for each cache line in turn; this fetches them all at once. */
-    void prefetch() {
-        byte touched = 0;
-        for (int at = 0; at < used; at += 64) {
-            touched ^= data[at];
+    void put(long key, byte[] name, HomeRow row) {
+        int at = find(key, name);
+        if (at < 0) {
+            at = rows.add(name);
+            index(key, at);
+            for (int i = 0; i < row.receipts().size(); i++) {
+                receipts.add(at, row.receipts().get(i));
+            }
+        } else {
+            removedBytes -= rows.cell(at) == REMOVED ? rows.size(at) : 0;
+            receipts.replace(at, row.receipts());
         }
-        sink = touched;
+        rows.set(at, row.cell(), row.version());
+        if (!row.exists() && row.receipts().isEmpty()) {
+            receipts.remind(at);
+        }
     }
 
-    /** Where the row is, or -1. */
-    int find(long key, byte[] name) {
-        prefetch();
-        for (int at = 0; at < used; at = next(at)) {
-            if (key(at) == key
-                    && Arrays.equals(
-                            data, at + HEADER_BYTES, at + HEADER_BYTES + nameBytes(at), name, 0, name.length)) {
-                return at;
+    /** Gives the name and place, without receipts, of each item from this key on. */
+    void list(long from, BiConsumer<byte[], HomeRow> action) {
+        for (int at = 0; at < rows.end(); at = rows.next(at)) {
+            if (exists(at)) {
+                byte[] name = rows.name(at);
+                if (keyOf(name) >= from) {
+                    action.accept(name, new HomeRow(rows.cell(at), rows.version(at), List.of()));
+                }
+            }
+        }
+    }
+
+    /** Adds the number of items that exist, and the bytes of their names. */
+    void count(long[] totals) {
+        for (int at = 0; at < rows.end(); at = rows.next(at)) {
+            if (exists(at)) {
+                totals[0]++;
+                totals[1] += rows.nameBytes(at);
+            }
+        }
+    }
+
+    /** Expired receipts may stay on disk, where they mean nothing, but a row that was there only for them is deleted. */
+    void sweep(long forgotten, Changes changes) {
+        receipts.expire(forgotten, at -> {
+            if (rows.cell(at) == HomeRow.NOWHERE && !receipts.has(at)) {
+                byte[] name = rows.name(at);
+                changes.deleteRow(new Key(keyOf(name), 0), name);
+                rows.set(at, REMOVED, 0);
+                removedBytes += rows.size(at);
+            }
+        });
+        if (removedBytes > rows.end() / 8) {
+            splitOff(Long.MAX_VALUE);
+        }
+    }
+
+    /** Moves the rows from this key on into a new page of the same shift, and packs the others. */
+    HomePage splitOff(long from) {
+        HomeSlabs old = rows;
+        PageReceipts oldReceipts = receipts;
+        long[] keys = new long[count];
+        int kept = 0;
+        int moved = 0;
+        for (int at = 0, i = 0; at < old.end(); at = old.next(at), i++) {
+            if (old.cell(at) != REMOVED) {
+                keys[i] = keyOf(old.name(at));
+                kept += keys[i] < from ? 1 : 0;
+                moved += keys[i] < from ? 0 : 1;
+            }
+        }
+        HomePage right = new HomePage(shift, old.layers, moved);
+        rows = new HomeSlabs(old.layers);
+        slots = newSlots(kept);
+        count = 0;
+        removedBytes = 0;
+        // A page that splits is filling, and both halves will soon need what the whole did.
+        receipts = new PageReceipts(oldReceipts.count());
+        right.receipts = new PageReceipts(moved == 0 ? 0 : oldReceipts.count());
+        for (int at = 0, i = 0; at < old.end(); at = old.next(at), i++) {
+            if (old.cell(at) != REMOVED) {
+                HomePage page = keys[i] < from ? this : right;
+                int address = page.rows.copy(old, at);
+                page.index(keys[i], address);
+                // The old row now tells its receipts where it went.
+                old.set(at, keys[i], address);
+            }
+        }
+        for (int place = 0; place < oldReceipts.count(); place++) {
+            int at = oldReceipts.row(place);
+            (old.cell(at) < from ? this : right).receipts.add((int) old.version(at), oldReceipts.get(place));
+        }
+        return right;
+    }
+
+    private boolean exists(int at) {
+        return rows.cell(at) >= 0;
+    }
+
+    /** The row's address, or -1. */
+    private int find(long key, byte[] name) {
+        int tag = (int) key << addressBits;
+        for (int i = firstSlot(key); slots[i] != 0; i = nextSlot(i)) {
+            int untagged = slots[i] ^ tag;
+            if (untagged >>> addressBits == 0 && rows.isNamed(untagged - 1, name)) {
+                return untagged - 1;
             }
         }
         return -1;
     }
 
-    void remove(int at) {
-        int next = next(at);
-        System.arraycopy(data, next, data, at, used - next);
-        used -= next - at;
-    }
-
-    void add(long key, byte[] name, byte[] value) {
-        int at = reserve(HEADER_BYTES + name.length + value.length);
-        LONG.set(data, at, key);
-        CHAR.set(data, at + 8, (char) name.length);
-        INT.set(data, at + 10, value.length);
-        System.arraycopy(name, 0, data, at + HEADER_BYTES, name.length);
-        System.arraycopy(value, 0, data, at + HEADER_BYTES + name.length, value.length);
-        hasReceipts |= value.length > HomeRow.FIXED_BYTES;
-    }
-
-    /** Moves the rows from this key on into a new page of the same shift. */
-    HomePage splitOff(long from) {
-        HomePage right = new HomePage(shift);
-        right.data = new byte[used];
-        right.hasReceipts = hasReceipts;
-        int kept = 0;
-        for (int at = 0, next; at < used; at = next) {
-            next = next(at);
-            if (key(at) >= from) {
-                System.arraycopy(data, at, right.data, right.reserve(next - at), next - at);
-            } else {
-                System.arraycopy(data, at, data, kept, next - at);
-                kept += next - at;
-            }
+    /** Enters the row that was added last. */
+    private void index(long key, int at) {
+        if (++count <= FULL_LOAD * slots.length && rows.end() >>> addressBits == 0) {
+            enter(key, at);
+            return;
         }
-        used = kept;
-        // Pages with receipts are being written to. They keep their room until the sweep trims them.
-        if (!hasReceipts) {
-            trim();
-            right.trim();
-        }
-        return right;
-    }
-
-    void trim() {
-        if (data.length > roomy(used) + 64) {
-            data = Arrays.copyOf(data, roomy(used));
+        // More bits are needed only where so many keys collide that the page cannot split.
+        addressBits = Math.max(LEAST_ADDRESS_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rows.end()));
+        slots = newSlots(count);
+        for (int each = 0; each < rows.end(); each = rows.next(each)) {
+            enter(keyOf(rows.name(each)), each);
         }
     }
 
-    private int reserve(int bytes) {
-        if (used + bytes > data.length) {
-            data = Arrays.copyOf(data, roomy(used + bytes));
+    private void enter(long key, int at) {
+        int i = firstSlot(key);
+        while (slots[i] != 0) {
+            i = nextSlot(i);
         }
-        used += bytes;
-        return used - bytes;
+        slots[i] = (int) key << addressBits | (at + 1);
     }
 
-    private static int roomy(int bytes) {
-        return bytes + bytes / 8 + 64;
+    private int firstSlot(long key) {
+        return (int) ((key & 0xFFFFFFFFL) * slots.length >>> Integer.SIZE);
+    }
+
+    private int nextSlot(int i) {
+        return i + 1 == slots.length ? 0 : i + 1;
+    }
+
+    private static int[] newSlots(int rows) {
+        return new int[8 + (int) (rows / FRESH_LOAD)];
+    }
+
+    private static long keyOf(byte[] name) {
+        return new ItemName(name).homeKey().cell();
     }
 }

@@ -14,8 +14,8 @@ public record HomeRow(long cell, long version, List<Receipt> receipts) {
     public static final long NOWHERE = -1;
 
     public static final HomeRow ABSENT = new HomeRow(NOWHERE, 0, List.of());
-    static final int FIXED_BYTES = 16;
 
+    private static final int FIXED_BYTES = 16;
     private static final int RECEIPT_BYTES = 25;
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
 public final class HomeState implements RangeState {
-    private static final int SWEEP_PAGES = 300;
+    private static final int SWEEP_PAGES = 32;
     /** A change whose ground stays down must not keep every later receipt of its home for good. */
     private static final long MAX_HELD_BACK_MICROS = 30_000_000;
 
@@ -189,10 +189,9 @@ public final class HomeState implements RangeState {
         int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
         items += grown;
         bytes += (long) grown * name.bytes().length;
-        byte[] value = row.encode();
         Key key = name.homeKey();
-        table().put(key.cell(), name.bytes(), value);
-        changes.putRow(key, name.bytes(), value);
+        table().put(key.cell(), name.bytes(), row);
+        changes.putRow(key, name.bytes(), row.encode());
     }
 
     private static WriteResult result(Receipt receipt) {
@@ -270,9 +269,7 @@ public final class HomeState implements RangeState {
                 loaded.put(
                         key.cell(),
                         name,
-                        row.exists()
-                                ? new HomeRow(row.cell(), row.version(), row.liveReceipts(expired, null)).encode()
-                                : value);
+                        row.exists() ? new HomeRow(row.cell(), row.version(), row.liveReceipts(expired, null)) : row);
             }
 
             @Override

@@ -3,14 +3,18 @@ package dev.meander.server.home;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.HomeRow.Receipt;
 import dev.meander.storage.Changes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,13 +36,18 @@ class HomeTableTest {
         long version = 0;
         for (int round = 0; round < 4; round++) {
             for (int i = 0; i < 30_000; i++) {
-                ItemName name = ItemName.of("l".getBytes(UTF_8), ("id" + random.nextInt(40_000)).getBytes(UTF_8));
+                ItemName name = name(random.nextInt(40_000));
                 long key = name.homeKey().cell();
                 if (key >= start && key < end) {
                     long cell = random.nextInt(5) == 0 ? HomeRow.NOWHERE : random.nextInt(1000);
-                    HomeRow row =
-                            new HomeRow(cell, ++version, List.of(new Receipt(7, version - 1, version, true, false)));
-                    table.put(key, name.bytes(), row.encode());
+                    assertThat(table.get(name)).isEqualTo(model.getOrDefault(name, HomeRow.ABSENT));
+                    List<Receipt> receipts = new ArrayList<>();
+                    for (int left = random.nextInt(4); left > 0; left--) {
+                        receipts.add(new Receipt(
+                                random.nextLong(), version, ++version, random.nextBoolean(), random.nextBoolean()));
+                    }
+                    HomeRow row = new HomeRow(cell, ++version, receipts);
+                    table.put(key, name.bytes(), row);
                     model.put(name, row);
                 }
             }
@@ -46,8 +55,8 @@ class HomeTableTest {
             for (long key = start; key < end; ) {
                 key = table.sweep(key, forgotten, new Changes());
             }
-            model.values().removeIf(row -> !row.exists() && row.version() <= forgotten);
             model.replaceAll((name, row) -> new HomeRow(row.cell(), row.version(), row.liveReceipts(forgotten, null)));
+            model.values().removeIf(row -> !row.exists() && row.receipts().isEmpty());
 
             long cut = start + (end - start) / 4 + random.nextLong((end - start) / 2);
             HomeTable right = table.splitOff(cut);
@@ -64,12 +73,72 @@ class HomeTableTest {
                         (name, row) ->
                                 assertThat(listed.put(new ItemName(name), row)).isNull());
             }
-            assertThat(listed).isNotEmpty().isEqualTo(model);
+            Map<ItemName, HomeRow> places = Maps.transformValues(
+                    Maps.filterValues(model, HomeRow::exists),
+                    row -> new HomeRow(row.cell(), row.version(), List.of()));
+            assertThat(listed).isNotEmpty().isEqualTo(places);
             for (Map.Entry<ItemName, HomeRow> entry : model.entrySet()) {
                 assertThat(table.get(entry.getKey())).isEqualTo(entry.getValue());
+                assertThat(table.cell(entry.getKey()))
+                        .isEqualTo(entry.getValue().cell());
             }
-            assertThat(table.count()[0])
-                    .isEqualTo(model.values().stream().filter(HomeRow::exists).count());
+            assertThat(table.count())
+                    .containsExactly(
+                            places.size(),
+                            places.keySet().stream()
+                                    .mapToLong(name -> name.bytes().length)
+                                    .sum());
         }
+    }
+
+    @Test
+    void givesBackTheRoomOfReceiptsAndOfDeletedItems() {
+        HomeTable table = new HomeTable(START, END);
+        int items = 200_000;
+        for (long cell : new long[] {5, HomeRow.NOWHERE}) {
+            for (int i = 0; i < items; i++) {
+                ItemName name = ItemName.of("checkins".getBytes(UTF_8), ("item-" + (10_000_000 + i)).getBytes(UTF_8));
+                table.put(
+                        name.homeKey().cell(),
+                        name.bytes(),
+                        new HomeRow(cell, 2, List.of(new Receipt(7, 1, 2, true, false))));
+            }
+            for (long key = START; key < END; ) {
+                key = table.sweep(key, 2, new Changes());
+            }
+            assertThat(table.memoryBytes()).isLessThan(items * (cell == HomeRow.NOWHERE ? 1L : 41L));
+        }
+    }
+
+    @Test
+    void aPageThatCannotSplitOutgrowsItsShortAddresses() {
+        HomePage page = new HomePage(0, new LayerCodes(), 0);
+        for (int i = 0; i < 20_000; i++) {
+            page.put(name(i).homeKey().cell(), name(i).bytes(), new HomeRow(i, 1, List.of()));
+        }
+        for (int i = 0; i < 21_000; i++) {
+            assertThat(page.cell(name(i).homeKey().cell(), name(i).bytes()))
+                    .isEqualTo(i < 20_000 ? i : HomeRow.NOWHERE);
+        }
+    }
+
+    @Test
+    void tellsApartNamesOfOneKey() {
+        HomePage page = new HomePage(0, new LayerCodes(), 0);
+        ItemName first = ItemName.of("a".getBytes(UTF_8), "x".getBytes(UTF_8));
+        ItemName second = ItemName.of("b".getBytes(UTF_8), "x".getBytes(UTF_8));
+        page.put(START, first.bytes(), new HomeRow(1, 1, List.of()));
+        assertThat(page.get(START, second.bytes())).isEqualTo(HomeRow.ABSENT);
+        page.put(START, second.bytes(), new HomeRow(2, 2, List.of()));
+        assertThat(page.cell(START, first.bytes())).isEqualTo(1);
+        assertThat(page.cell(START, second.bytes())).isEqualTo(2);
+    }
+
+    /** In more layers than have codes, and now and then of the greatest length. */
+    private static ItemName name(int number) {
+        boolean longest = number % 97 == 0;
+        String layer = Strings.padEnd("l" + number % 100, longest ? ItemName.MAX_LAYER_BYTES : 0, '-');
+        String id = Strings.padEnd(Integer.toString(number / 100), longest ? ItemName.MAX_ID_BYTES : 0, '-');
+        return ItemName.of(layer.getBytes(UTF_8), id.getBytes(UTF_8));
     }
 }
