@@ -15,6 +15,7 @@ public final class Counters {
         FETCHES,
         WRITES,
         WRITES_OVERLOADED,
+        WRITES_GROUND_BEHIND,
         WRITES_REFUSED,
         WRITES_REPEATED,
         CHANGES_RESUMED,

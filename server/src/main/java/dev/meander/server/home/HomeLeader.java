@@ -7,6 +7,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
@@ -41,6 +42,8 @@ final class HomeLeader {
     /** Longer than an election and a lease together, which is the most that one failure costs a change. */
     private static final long STUCK_NANOS = 4_500_000_000L;
 
+    private static final long QUIET_NANOS = 1_000_000_000L;
+
     record Request(ItemName name, Write write, Consumer<WriteResult> reply) {}
 
     private final Services services;
@@ -59,6 +62,7 @@ final class HomeLeader {
     private List<Turn> toRenumber = new ArrayList<>();
     private List<Turn> toLog = new ArrayList<>();
     private int toLogBytes;
+    private long proposedNanos;
     private boolean flushDue;
     private boolean resumed;
     private boolean ended;
@@ -115,11 +119,15 @@ final class HomeLeader {
         }
     }
 
-    void tick(long nowNanos) {
+    /** Hands each write that slow ground is keeping waiting to {@code held}. */
+    void tick(long nowNanos, Consumer<Request> held) {
         proceed();
-        flush();
+        if (!toRenumber.isEmpty() || nowNanos - proposedNanos > QUIET_NANOS) {
+            flush();
+        }
         for (Turn turn : List.copyOf(turns.values())) {
             turn.giveUpIfStuck(nowNanos);
+            turn.reportIfHeld(nowNanos, held);
         }
     }
 
@@ -152,7 +160,7 @@ final class HomeLeader {
         }
     }
 
-    /** Changes that are done ride along with the next writes, or go out on a tick. */
+    /** Changes that are done ride along with the next writes, and get an entry of their own only if none come. */
     private void flush() {
         flushDue = false;
         if (!isCurrent() || (done.isEmpty() && toLog.isEmpty() && toRenumber.isEmpty())) {
@@ -168,6 +176,7 @@ final class HomeLeader {
         }
         List<Turn> again = toRenumber;
         toRenumber = new ArrayList<>();
+        proposedNanos = services.loop().nanos();
         HomeBatch.Builder batch =
                 HomeBatch.newBuilder().setClock(services.clock().now()).addAllDone(done);
         done.clear();
@@ -224,7 +233,9 @@ final class HomeLeader {
         Change change;
 
         long cell;
-        long drivenNanos;
+        /** When it began, and later when it went to the ground. */
+        long waitingNanos;
+
         boolean proposed;
         boolean existed;
 
@@ -236,7 +247,7 @@ final class HomeLeader {
             if (queued == null) {
                 queued = new ArrayDeque<>();
             }
-            if (queued.size() < MAX_QUEUED_PER_NAME) {
+            if (queued.size() < MAX_QUEUED_PER_NAME && (!isHeld(services.loop().nanos()) || ground.hasRoomForLate())) {
                 queued.add(next);
             } else {
                 next.reply.accept(
@@ -248,6 +259,7 @@ final class HomeLeader {
             request = next;
             proposed = false;
             change = null;
+            waitingNanos = services.loop().nanos();
             Write write = next.write;
             cell = write.getDelete() ? HomeRow.NOWHERE : Geo.cell(write.getLat(), write.getLon());
             long origin = state.table().cell(name);
@@ -256,11 +268,11 @@ final class HomeLeader {
 
         /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
         void check(long groundCell, Runnable then) {
-            if (groundCell == HomeRow.NOWHERE || ground.heardLately(name.groundKey(groundCell))) {
+            if (groundCell == HomeRow.NOWHERE) {
                 then.run();
                 return;
             }
-            ground.probe(name.groundKey(groundCell), failure -> {
+            ground.check(name.groundKey(groundCell), failure -> {
                 if (!isCurrent()) {
                     end();
                 } else if (failure == null) {
@@ -284,8 +296,8 @@ final class HomeLeader {
         void drive(Change logged) {
             change = logged;
             proposed = true;
-            drivenNanos = services.loop().nanos();
-            ground.send(logged, this);
+            waitingNanos = services.loop().nanos();
+            ground.send(keyOf(logged), logged, this);
         }
 
         @Override
@@ -300,7 +312,10 @@ final class HomeLeader {
                 case ARRIVED -> {
                     state.markArrived(name);
                     services.counters().count(MOVES_ACROSS_RANGES);
-                    ground.send(current.toBuilder().clearArrive().clearValue().build(), this);
+                    Change departure =
+                            current.toBuilder().clearArrive().clearValue().build();
+                    change = departure;
+                    ground.send(keyOf(departure), departure, this);
                 }
                 case BELOW_FLOOR -> {
                     services.counters().count(FLOOR_REFUSALS);
@@ -319,6 +334,10 @@ final class HomeLeader {
                 // Only a newer leader can have gone further, and it does so only when this change is done.
                 default -> end();
             }
+        }
+
+        Key keyOf(Change step) {
+            return name.groundKey(step.getArrive() ? step.getCell() : step.getOrigin());
         }
 
         Place place() {
@@ -343,10 +362,25 @@ final class HomeLeader {
         }
 
         void giveUpIfStuck(long nowNanos) {
-            if (change != null && nowNanos - drivenNanos > STUCK_NANOS) {
-                String cause = ground.describeOwner(change) + " has yet to take an earlier change of this item";
+            if (change != null && nowNanos - waitingNanos > STUCK_NANOS) {
+                String cause = ground.describeOwner(keyOf(change)) + " has yet to take an earlier change of this item";
                 answer(failed(Wire.failure(Failure.Code.IN_DOUBT, cause)));
                 answerQueued(failed(Wire.failure(Failure.Code.UNAVAILABLE, cause)));
+            }
+        }
+
+        boolean isHeld(long nowNanos) {
+            return nowNanos - waitingNanos > GroundPace.LATE_NANOS && (change != null || !proposed);
+        }
+
+        void reportIfHeld(long nowNanos, Consumer<Request> held) {
+            if (isHeld(nowNanos)) {
+                if (request != null) {
+                    held.accept(request);
+                }
+                if (queued != null) {
+                    queued.forEach(held);
+                }
             }
         }
 

@@ -51,13 +51,17 @@ public final class WriteService {
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
     private long pending;
     private long pendingBytes;
+    /** Those of the pending writes that slow ground was keeping at the last tick. They take no room from other ground. */
+    private long held;
+
+    private long heldBytes;
 
     public WriteService(Services services, Replicas replicas, StepService steps, BooleanSupplier crowdsOutReads) {
         this.crowdsOutReads = crowdsOutReads;
         this.services = services;
         this.replicas = replicas;
-        this.ground = new GroundCaller(services, replicas, steps);
         this.limit = new WriteLimit(services.settings().get(Setting.WRITES_MAX_PENDING));
+        this.ground = new GroundCaller(services, replicas, steps, () -> hasRoom(pending, pendingBytes));
         replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
                 .filter(HomeLeader::isCurrent)
                 .forEach(HomeLeader::proceed));
@@ -98,6 +102,8 @@ public final class WriteService {
 
     public void tick(long nowNanos) {
         limit.tick(pending);
+        held = 0;
+        heldBytes = 0;
         for (HomeLeader leader : List.copyOf(leaders.values())) {
             if (!leader.isCurrent()) {
                 leaders.values().remove(leader);
@@ -107,7 +113,10 @@ public final class WriteService {
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
-                leader.tick(nowNanos);
+                leader.tick(nowNanos, request -> {
+                    held++;
+                    heldBytes += request.write().getSerializedSize();
+                });
             }
         }
         ground.tick(nowNanos);
@@ -152,11 +161,22 @@ public final class WriteService {
         } catch (IllegalArgumentException e) {
             return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
         }
-        if (!limit.admits(pending) || pendingBytes >= MAX_PENDING_BYTES || crowdsOutReads.getAsBoolean()) {
+        if (!hasRoomBesideHeld() || crowdsOutReads.getAsBoolean()) {
             services.counters().count(WRITES_OVERLOADED);
             return Wire.failure(Failure.Code.OVERLOADED, "the server has too many writes in progress");
         }
         return null;
+    }
+
+    /** No more than a second limit's worth is set aside, however many ranges are slow. */
+    private boolean hasRoomBesideHeld() {
+        return hasRoom(
+                pending - Math.min(held, services.settings().get(Setting.WRITES_MAX_PENDING)),
+                pendingBytes - Math.min(heldBytes, MAX_PENDING_BYTES));
+    }
+
+    private boolean hasRoom(long writes, long bytes) {
+        return limit.admits(writes) && bytes < MAX_PENDING_BYTES;
     }
 
     /** Gathers the results of one request. */
