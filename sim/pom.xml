@@ -26,6 +26,10 @@
       <artifactId>meander-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
   </dependencies>
   <profiles>
     <!-- target/simulator.jar, with all that it needs: see ./simulate -->

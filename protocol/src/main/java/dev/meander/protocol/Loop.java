@@ -1,6 +1,7 @@
 package dev.meander.protocol;
 
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,4 +22,9 @@ public interface Loop extends Executor {
     void execute(Runnable task);
 
     void schedule(long delayNanos, Runnable task);
+
+    /** Each reading is the share of the time since the last one, 0 to 1, in which the loop had no processor to spare. */
+    default DoubleSupplier busyMeter() {
+        return () -> 0;
+    }
 }

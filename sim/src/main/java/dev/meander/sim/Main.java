@@ -3,13 +3,16 @@ package dev.meander.sim;
 import java.io.BufferedOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 
 /** The simulator's command line. */
 public final class Main {
     private static final String USAGE = """
             usage: run FIRST COUNT               runs COUNT seeds on all cores, and prints failures and counts
                    replay SEED                   prints every message, call and fault of one seed
-                   scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server""";
+                   scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server
+                   surge SEED SERVERS WRITES QUERIES
+                                                 ramps a crowd of so many calls a second into slow, busy servers""";
 
     private Main() {}
 
@@ -21,6 +24,9 @@ public final class Main {
             System.exit(replay(Long.parseLong(args[1])) ? 0 : 1);
         } else if (command.matches("scale( \\d{1,6}){3}")) {
             Scale.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]), System.out);
+        } else if (command.matches("surge( \\d{1,6}){4}")) {
+            int[] numbers = Stream.of(args).skip(1).mapToInt(Integer::parseInt).toArray();
+            Surge.run(numbers[0], numbers[1], numbers[2], numbers[3], System.out);
         } else {
             System.err.println(USAGE);
             System.exit(2);

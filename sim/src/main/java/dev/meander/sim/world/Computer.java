@@ -7,6 +7,7 @@ import static dev.meander.sim.world.World.SECONDS;
 public final class Computer {
     private static final long EPOCH_MICROS = 1_800_000_000L * SECONDS / MICROS;
 
+    public final Processor processor;
     final World world;
     private final String name;
     private final double clockRate;
@@ -21,6 +22,7 @@ public final class Computer {
     public Computer(World world, String name, double drift) {
         this.world = world;
         this.name = name;
+        this.processor = new Processor(world);
         this.clockRate = 1 + drift * Math.clamp(world.random().nextDouble(-2, 2), -1, 1);
     }
 
@@ -54,7 +56,7 @@ public final class Computer {
     }
 
     long elapsedNanos() {
-        return (long) (world.now() * clockRate);
+        return (long) ((world.now() + processor.backlogNanos()) * clockRate);
     }
 
     long wallMicros() {

@@ -23,6 +23,8 @@ final class SimLink implements Link {
     private final Deque<Packet> incoming = new ArrayDeque<>();
     private @Nullable SimLink peer;
     private long incomingBytes;
+    private long sentAt;
+    private long receivedAt;
     private boolean opened;
     private boolean closed;
     /** Whether a pump is scheduled, or this end waits for the network to heal. */
@@ -56,6 +58,8 @@ final class SimLink implements Link {
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;
+        loop.computer.processor.charge(bytes.length, sentAt == world.now());
+        sentAt = world.now();
         network.taps.forEach(tap -> tap.sent(loop.computer, remote, message));
         if (peer == null) {
             return;
@@ -148,7 +152,8 @@ final class SimLink implements Link {
 
     private void enqueue(@Nullable Message message, int bytes) {
         if (!closed) {
-            incoming.add(new Packet(world.now() + network.delay(remote, loop.computer), message, bytes));
+            long delay = remote.processor.backlogNanos() + network.delay(remote, loop.computer);
+            incoming.add(new Packet(world.now() + delay, message, bytes));
             incomingBytes += bytes;
             wake();
         }
@@ -177,6 +182,8 @@ final class SimLink implements Link {
             if (packet.message == null) {
                 end("closed by " + remote);
             } else {
+                loop.computer.processor.charge(packet.bytes, receivedAt == world.now());
+                receivedAt = world.now();
                 handler.received(this, packet.message);
             }
         }

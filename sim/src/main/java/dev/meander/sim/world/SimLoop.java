@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /** One process, from its start to its death. */
@@ -19,7 +20,7 @@ public final class SimLoop implements Loop {
     private final RandomGenerator random;
     private final long clockOrigin;
     private final long turnNanos;
-    /** What came due during a pause, oldest first. */
+    /** What came due during a pause or other work, oldest first. */
     private final Queue<Runnable> overdue = new ArrayDeque<>();
 
     private boolean alive = true;
@@ -56,6 +57,17 @@ public final class SimLoop implements Loop {
     }
 
     @Override
+    public DoubleSupplier busyMeter() {
+        long[] last = {world.now(), computer.processor.spentNanos()};
+        return () -> {
+            double share = (double) (computer.processor.spentNanos() - last[1]) / Math.max(1, world.now() - last[0]);
+            last[0] = world.now();
+            last[1] = computer.processor.spentNanos();
+            return Math.min(1, share);
+        };
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }
@@ -75,6 +87,9 @@ public final class SimLoop implements Loop {
         world.at(time, this, () -> {
             if (pauses > 0 || !overdue.isEmpty()) {
                 overdue.add(task);
+            } else if (computer.processor.backlogNanos() > 0) {
+                overdue.add(task);
+                catchUpSoon();
             } else {
                 run(task);
             }
@@ -97,8 +112,16 @@ public final class SimLoop implements Loop {
 
     public void resume() {
         pauses--;
-        world.after(0, () -> {
+        catchUpSoon();
+    }
+
+    private void catchUpSoon() {
+        world.after(computer.processor.backlogNanos(), () -> {
             while (pauses == 0 && !overdue.isEmpty()) {
+                if (computer.processor.backlogNanos() > 0) {
+                    catchUpSoon();
+                    return;
+                }
                 run(overdue.remove());
             }
         });

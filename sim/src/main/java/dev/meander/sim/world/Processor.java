@@ -1,0 +1,38 @@
+package dev.meander.sim.world;
+
+/** A computer's one core. Work takes no time until messages are given a price, which then stands for all of it. */
+public final class Processor {
+    /** Messages that pass one link in the same turn share their packets, and so most of the price. */
+    private static final int SHARED_PRICE_DIVISOR = 4;
+
+    private final World world;
+    private long messageNanos;
+    private long byteNanos;
+    private long freeAt;
+    private long spentNanos;
+
+    Processor(World world) {
+        this.world = world;
+    }
+
+    /** For each message sent or received, and for each of its bytes. */
+    public void setPrices(long messageNanos, long byteNanos) {
+        this.messageNanos = messageNanos;
+        this.byteNanos = byteNanos;
+    }
+
+    public long spentNanos() {
+        return spentNanos;
+    }
+
+    /** How long the work that it has been charged for still takes. */
+    long backlogNanos() {
+        return Math.max(0, freeAt - world.now());
+    }
+
+    void charge(int bytes, boolean shared) {
+        long nanos = messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + bytes * byteNanos;
+        freeAt = world.now() + backlogNanos() + nanos;
+        spentNanos += nanos;
+    }
+}
