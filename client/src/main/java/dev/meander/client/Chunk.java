@@ -18,24 +18,31 @@ import org.jspecify.annotations.Nullable;
 final class Chunk {
     final String layer;
     final byte[] rows;
-    final int start;
-    final int end;
     final int count;
+    // Where the first row's parts are.
+    final int headersAt;
+    final int idsAt;
+    final int valuesAt;
 
-    Chunk(String layer, byte[] rows, int start, int end, int count) {
+    Chunk(String layer, byte[] rows, int count, int headersAt, int idsAt, int valuesAt) {
         this.layer = layer;
         this.rows = rows;
-        this.start = start;
-        this.end = end;
         this.count = count;
+        this.headersAt = headersAt;
+        this.idsAt = idsAt;
+        this.valuesAt = valuesAt;
     }
 
     static Chunk of(LayerRows layer) {
         ByteString rows = layer.getRows();
         Backing backing = new Backing(rows);
-        return backing.array == null
-                ? new Chunk(layer.getLayer(), rows.toByteArray(), 0, rows.size(), layer.getCount())
-                : new Chunk(layer.getLayer(), backing.array, backing.at, backing.at + rows.size(), layer.getCount());
+        return new Chunk(
+                layer.getLayer(),
+                backing.array == null ? rows.toByteArray() : backing.array,
+                layer.getCount(),
+                backing.at,
+                backing.at + Rows.HEADER_BYTES * layer.getCount(),
+                backing.at + rows.size() - layer.getValueBytes());
     }
 
     static Chunk of(ItemName name, WireItem item, boolean withValue) {
@@ -45,7 +52,11 @@ final class Chunk {
         Rows.putHeader(row, 0, item.getLat(), item.getLon(), item.getVersion(), idBytes, value.size());
         System.arraycopy(name.bytes(), name.idOffset(), row, Rows.HEADER_BYTES, idBytes);
         value.copyTo(row, Rows.HEADER_BYTES + idBytes);
-        return new Chunk(name.layer(), row, 0, row.length, 1);
+        return new Chunk(name.layer(), row, 1, 0, Rows.HEADER_BYTES, Rows.HEADER_BYTES + idBytes);
+    }
+
+    int headerAt(int row) {
+        return headersAt + Rows.HEADER_BYTES * row;
     }
 
     byte[] layerBytes() {

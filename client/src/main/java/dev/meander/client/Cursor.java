@@ -20,6 +20,8 @@ public final class Cursor {
     private String layer = "";
     private byte[] rows = {};
     private int at;
+    private int idAt;
+    private int valueAt;
 
     Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre) {
         this.chunks = chunks;
@@ -31,7 +33,9 @@ public final class Cursor {
     public boolean next() {
         if (leftInChunk > 0) {
             leftInChunk--;
-            at += Rows.size(rows, at);
+            idAt += idLength();
+            valueAt += valueLength();
+            at += Rows.HEADER_BYTES;
             return true;
         }
         if (nextIndex == (order == null ? chunks.size() : order.size())) {
@@ -41,11 +45,15 @@ public final class Cursor {
         if (order == null) {
             chunk = chunks.get(nextIndex++);
             leftInChunk = chunk.count - 1;
-            at = chunk.start;
+            at = chunk.headersAt;
+            idAt = chunk.idsAt;
+            valueAt = chunk.valuesAt;
         } else {
             Row row = order.get(nextIndex++);
             chunk = row.chunk;
             at = row.at;
+            idAt = row.idAt;
+            valueAt = row.valueAt;
         }
         layer = chunk.layer;
         rows = chunk.rows;
@@ -78,7 +86,7 @@ public final class Cursor {
     }
 
     public int idOffset() {
-        return at + Rows.HEADER_BYTES;
+        return idAt;
     }
 
     public int idLength() {
@@ -86,7 +94,7 @@ public final class Cursor {
     }
 
     public int valueOffset() {
-        return idOffset() + idLength();
+        return valueAt;
     }
 
     public int valueLength() {

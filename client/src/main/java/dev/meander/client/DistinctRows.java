@@ -30,7 +30,7 @@ abstract class DistinctRows implements Results {
         }
         if (seen == null) {
             seen = new SeenNames(
-                    random.nextInt(),
+                    random.nextLong(),
                     chunks.stream().mapToInt(chunk -> chunk.count).sum());
         }
         List<Chunk> fresh = new ArrayList<>(chunks.size());
@@ -55,22 +55,18 @@ abstract class DistinctRows implements Results {
             into.add(chunk);
             return;
         }
-        byte[] rows = chunk.rows;
-        int start = chunk.start;
-        int count = 0;
-        for (int i = 0, at = start; i < chunk.count; i++, at += Rows.size(rows, at)) {
-            if (!repeats.get(i)) {
-                count++;
-            } else {
-                if (count > 0) {
-                    into.add(new Chunk(chunk.layer, rows, start, at, count));
-                }
-                start = at + Rows.size(rows, at);
-                count = 0;
+        int idAt = chunk.idsAt;
+        int valueAt = chunk.valuesAt;
+        for (int row = 0; row < chunk.count; ) {
+            int repeat = repeats.nextSetBit(row);
+            int end = repeat < 0 ? chunk.count : repeat;
+            if (end > row) {
+                into.add(new Chunk(chunk.layer, chunk.rows, end - row, chunk.headerAt(row), idAt, valueAt));
             }
-        }
-        if (count > 0) {
-            into.add(new Chunk(chunk.layer, rows, start, chunk.end, count));
+            for (; row < Math.min(end + 1, chunk.count); row++) {
+                idAt += Rows.idBytes(chunk.rows, chunk.headerAt(row));
+                valueAt += Rows.valueBytes(chunk.rows, chunk.headerAt(row));
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One item of a chunk with its distance, for sorting. */
 final class Row {
     /** The memory that sorting takes for each row. */
-    static final int BYTES = 48;
+    static final int BYTES = 56;
 
     /** How an answer is listed. */
     static final Comparator<Row> LISTING = (a, b) ->
@@ -30,25 +30,35 @@ final class Row {
 
     final Chunk chunk;
     final int at;
+    final int idAt;
+    final int valueAt;
     final double distanceMeters;
     private @Nullable ItemName name;
     private @Nullable Key key;
 
-    private Row(Chunk chunk, int at, double distanceMeters) {
+    private Row(Chunk chunk, int at, int idAt, int valueAt, double distanceMeters) {
         this.chunk = chunk;
         this.at = at;
+        this.idAt = idAt;
+        this.valueAt = valueAt;
         this.distanceMeters = distanceMeters;
     }
 
     static void addAll(Chunk chunk, Circle centre, List<Row> into) {
-        for (int at = chunk.start; at < chunk.end; at += Rows.size(chunk.rows, at)) {
-            into.add(new Row(chunk, at, centre.distanceMeters(Rows.lat(chunk.rows, at), Rows.lon(chunk.rows, at))));
+        byte[] rows = chunk.rows;
+        int idAt = chunk.idsAt;
+        int valueAt = chunk.valuesAt;
+        for (int i = 0; i < chunk.count; i++) {
+            int at = chunk.headerAt(i);
+            into.add(new Row(chunk, at, idAt, valueAt, centre.distanceMeters(Rows.lat(rows, at), Rows.lon(rows, at))));
+            idAt += Rows.idBytes(rows, at);
+            valueAt += Rows.valueBytes(rows, at);
         }
     }
 
     ItemName name() {
         if (name == null) {
-            name = ItemName.of(chunk.layerBytes(), Arrays.copyOfRange(chunk.rows, idStart(), idEnd()));
+            name = ItemName.of(chunk.layerBytes(), Arrays.copyOfRange(chunk.rows, idAt, idEnd()));
         }
         return name;
     }
@@ -60,17 +70,13 @@ final class Row {
         return key;
     }
 
-    private int idStart() {
-        return at + Rows.HEADER_BYTES;
-    }
-
     private int idEnd() {
-        return idStart() + Rows.idBytes(chunk.rows, at);
+        return idAt + Rows.idBytes(chunk.rows, at);
     }
 
     private static int byName(Row a, Row b) {
         return a.chunk.layer.equals(b.chunk.layer)
-                ? Arrays.compareUnsigned(a.chunk.rows, a.idStart(), a.idEnd(), b.chunk.rows, b.idStart(), b.idEnd())
+                ? Arrays.compareUnsigned(a.chunk.rows, a.idAt, a.idEnd(), b.chunk.rows, b.idAt, b.idEnd())
                 : Arrays.compareUnsigned(a.chunk.layerBytes(), b.chunk.layerBytes());
     }
 }

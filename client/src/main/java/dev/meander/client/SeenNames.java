@@ -1,7 +1,6 @@
 package dev.meander.client;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import java.util.BitSet;
@@ -9,11 +8,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The names that a query has delivered, in about 13 bytes each. It keeps 77 bits of two unrelated hashes, so the
+ * The names that a query has delivered, in about 13 bytes each. It keeps 77 bits of two hashes under random seeds, so the
  * chance that an answer of five million items mistakes any name for another is below one in ten billion.
  */
 final class SeenNames {
-    private static final HashFunction FIRST = Hashing.farmHashFingerprint64();
     /** Growing one segment at a time keeps each pause, and the memory held twice, small. */
     private static final int SEGMENTS = 32;
 
@@ -23,7 +21,7 @@ final class SeenNames {
     private static final int GROUP = 64;
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
-    private final HashFunction second;
+    private final long seed;
     private final Segment[] segments = new Segment[SEGMENTS];
     private final Map<String, Long> salts = new HashMap<>();
     private final long[] groupPrints = new long[GROUP];
@@ -33,8 +31,8 @@ final class SeenNames {
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    SeenNames(int seed, int expected) {
-        second = Hashing.murmur3_32_fixed(seed);
+    SeenNames(long seed, int expected) {
+        this.seed = seed;
         for (int i = 0; i < SEGMENTS; i++) {
             segments[i] =
                     new Segment(1 + expected / (4 * SEGMENTS), SMALL_BUCKETS + i * SMALL_BUCKETS / (2 * SEGMENTS));
@@ -46,13 +44,14 @@ final class SeenNames {
         BitSet repeats = new BitSet(0);
         long salt = salt(chunk.layer);
         byte[] rows = chunk.rows;
-        int at = chunk.start;
+        int at = chunk.idsAt;
         for (int first = 0; first < chunk.count; first += GROUP) {
             int size = Math.min(GROUP, chunk.count - first);
-            for (int i = 0; i < size; i++, at += Rows.size(rows, at)) {
-                groupPrints[i] = fingerprint(salt, rows, at + Rows.HEADER_BYTES, Rows.idBytes(rows, at));
-                groupExtras[i] = second.hashBytes(rows, at + Rows.HEADER_BYTES, Rows.idBytes(rows, at))
-                        .asInt();
+            for (int i = 0; i < size; i++) {
+                int end = at + Rows.idBytes(rows, chunk.headerAt(first + i));
+                groupPrints[i] = IdHash.of(salt, rows, at, end);
+                groupExtras[i] = (int) IdHash.of(salt + ODD, rows, at, end);
+                at = end;
             }
             // With no branch between them, a group's cache misses overlap instead of coming one after another.
             long sum = 0;
@@ -70,9 +69,9 @@ final class SeenNames {
     }
 
     boolean contains(ItemName name) {
-        int idBytes = name.bytes().length - name.idOffset();
-        int extra = second.hashBytes(name.bytes(), name.idOffset(), idBytes).asInt();
-        long print = fingerprint(salt(name.layer()), name.bytes(), name.idOffset(), idBytes);
+        long salt = salt(name.layer());
+        long print = IdHash.of(salt, name.bytes(), name.idOffset(), name.bytes().length);
+        int extra = (int) IdHash.of(salt + ODD, name.bytes(), name.idOffset(), name.bytes().length);
         return segment(extra).contains(print, tag(extra));
     }
 
@@ -90,11 +89,7 @@ final class SeenNames {
 
     /** Keeps the same id in two layers apart. */
     private long salt(String layer) {
-        return salts.computeIfAbsent(layer, key -> salts.size() * ODD);
-    }
-
-    private static long fingerprint(long salt, byte[] bytes, int idOffset, int idBytes) {
-        return FIRST.hashBytes(bytes, idOffset, idBytes).asLong() + salt;
+        return salts.computeIfAbsent(layer, key -> seed + 2 * salts.size() * ODD);
     }
 
     private static int tag(int extra) {

@@ -213,13 +213,22 @@ final class FakeStore {
     }
 
     static void addRows(QueryReply.Builder reply, List<WireItem> items, boolean values) {
-        Map<String, List<ByteString>> layers = new TreeMap<>();
+        Map<String, List<Chunk>> layers = new TreeMap<>();
         for (WireItem item : items) {
             ItemName name = ItemName.of(item.getName());
-            Chunk row = Chunk.of(name, item, values);
-            layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>()).add(ByteString.copyFrom(row.rows));
+            layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>()).add(Chunk.of(name, item, values));
         }
-        layers.forEach((layer, rows) -> reply.addLayers(
-                LayerRows.newBuilder().setLayer(layer).setCount(rows.size()).setRows(ByteString.copyFrom(rows))));
+        layers.forEach((layer, rows) -> {
+            ByteString.Output out = ByteString.newOutput();
+            rows.forEach(row -> out.write(row.rows, 0, row.idsAt));
+            rows.forEach(row -> out.write(row.rows, row.idsAt, row.valuesAt - row.idsAt));
+            int valuesAt = out.size();
+            rows.forEach(row -> out.write(row.rows, row.valuesAt, row.rows.length - row.valuesAt));
+            reply.addLayers(LayerRows.newBuilder()
+                    .setLayer(layer)
+                    .setCount(rows.size())
+                    .setValueBytes(out.size() - valuesAt)
+                    .setRows(out.toByteString()));
+        });
     }
 }

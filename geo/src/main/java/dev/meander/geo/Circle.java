@@ -114,7 +114,7 @@ public final class Circle implements Area {
     /** No position in the box, which must not cross the antimeridian, is nearer than this. Tight for small boxes in the circle. */
     public double minDistanceMeters(double south, double west, double north, double east) {
         double latGap = positive(Math.abs((south + north) / 2 - lat) - (north - south) / 2);
-        double lonGap = positive(180 - Math.abs(180 - Math.abs((west + east) / 2 - lon)) - (east - west) / 2);
+        double lonGap = positive(Degrees.apart((west + east) / 2, lon) - (east - west) / 2);
         double poleward = Math.copySign((Math.abs(south + north) + north - south) / 2, south + north);
         // The chord, with each sine and cosine cut off at a term of its series that leaves it too small.
         double y = square(Math.toRadians(latGap));

@@ -18,6 +18,11 @@ public final class Degrees {
         return sin((int) quarters + 1, degrees - 90 * quarters);
     }
 
+    /** The angle between two longitudes, the short way round. */
+    public static double apart(double lon1, double lon2) {
+        return 180 - Math.abs(180 - Math.abs(lon1 - lon2));
+    }
+
     /** Within 45 degrees of a quarter turn, these Taylor series are right to the last bit or two. */
     private static double sin(int quarters, double rest) {
         double x = Math.toRadians(rest);

@@ -106,7 +106,7 @@ final class AreaSearch {
         for (int slot = from; slot < to; slot++) {
             met |= inside || !sieve.misses(branch.boxes, slot) ? 1L << slot : 0;
         }
-        Prefetch.children(branch, met);
+        Prefetch.children(branch, met, true);
         for (; met != 0; met &= met - 1) {
             int slot = Long.numberOfTrailingZeros(met);
             boolean childInside = inside || sieve.holds(branch.boxes, slot);

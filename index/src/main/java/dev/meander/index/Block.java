@@ -1,40 +1,50 @@
 package dev.meander.index;
 
+import static dev.meander.protocol.Rows.HEADER_BYTES;
+
 import dev.meander.geo.Key;
+import dev.meander.protocol.IdHash;
 import dev.meander.protocol.Rows;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Up to 64 neighbours on the curve, so that any set of them is one {@code long}. Rows lie back to back in key order,
- * ready for the wire. Their positions, rounded to about a centimetre, are repeated in columns for scans.
+ * Up to 64 neighbours on the curve, so that any set of them is one {@code long}. One array holds four columns, each in
+ * key order, so that a run of rows is three copies for a reply, or two without values:
+ *
+ * <pre>values | spare room | cells | headers | ids</pre>
+ *
+ * A header is that of {@link Rows}, but holds an <em>offset</em> in place of the lengths: where the row's id and value
+ * end in their columns, packed so that one addition moves both. Hashes are not kept, since only ties need them.
  */
 final class Block extends Node {
     static final int MAX_ROWS = Long.SIZE;
     /** Bounds what a write shifts. A larger row has a block to itself. */
     static final int MAX_BYTES = 16 << 10;
-    /** A whole turn is the range of an int, so a difference of longitudes wraps by itself. */
-    static final double UNITS_PER_DEGREE = 0x1p32 / 360;
 
+    /** The bits of an offset that the largest value leaves for the ids. */
+    private static final int ID_BITS = 11;
+
+    private static final int MAX_ID_BYTES = (1 << ID_BITS) - 1;
+    private static final int FIXED_BYTES = Long.BYTES + HEADER_BYTES;
     private static final int OBJECT_BYTES = 40;
-    private static final int SPARE_ROWS = 4;
+    private static final byte[] EMPTY = {};
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** Three columns, {@link #stride} apart: latitudes, longitudes, and where each row starts and the last ends. */
-    int[] columns;
-
-    int stride;
-    byte[] rows;
+    byte[] data = EMPTY;
     /** The rows that are on exactly the position of the row before. */
     long repeats;
 
-    Block(int capacity, int byteCapacity) {
-        super(capacity);
-        stride = capacity;
-        columns = new int[3 * capacity + 1];
-        rows = new byte[byteCapacity];
-    }
+    private final NameHash hasher;
+    private int cellsAt;
+    /** The offset at which the last row ends. */
+    private int end;
 
-    static int units(double degrees) {
-        return (int) (long) Math.rint(degrees * UNITS_PER_DEGREE);
+    Block(NameHash hasher) {
+        this.hasher = hasher;
     }
 
     /** The set of the first so many rows. */
@@ -46,16 +56,64 @@ final class Block extends Node {
         return first(to) & ~first(from);
     }
 
-    int start(int row) {
-        return columns[2 * stride + row];
+    static int idBytes(int offset) {
+        return offset & MAX_ID_BYTES;
+    }
+
+    static int valueBytes(int offset) {
+        return offset >>> ID_BITS;
+    }
+
+    int headerAt(int row) {
+        return cellsAt + Long.BYTES * size + HEADER_BYTES * row;
+    }
+
+    int idAt(int row) {
+        return headerAt(size) + idBytes(offset(row));
+    }
+
+    /** The ids and values of the rows before this one. */
+    int offset(int row) {
+        return row == 0 ? 0 : row == size ? end : (int) INT.get(data, headerAt(row - 1) + Rows.LENGTHS_AT);
+    }
+
+    /** The ids and values of these rows, as an offset. */
+    int lengths(long rows) {
+        int total = 0;
+        // Each run of rows has two edges: its start and its end.
+        for (long edges = rows ^ rows << 1; edges != 0; edges &= edges - 1) {
+            total -= offset(Long.numberOfTrailingZeros(edges));
+            edges &= edges - 1;
+            total += offset(Long.numberOfTrailingZeros(edges));
+        }
+        return total;
+    }
+
+    @Override
+    long cell(int row) {
+        return (long) LONG.get(data, cellsAt + Long.BYTES * row);
+    }
+
+    @Override
+    long hash(int row) {
+        return hasher.of(data, idAt(row), idAt(row + 1));
+    }
+
+    /** Cheaper than the key's hash, for finding repeats. */
+    long idHash(int row, long seed) {
+        return IdHash.of(seed, data, idAt(row), idAt(row + 1));
     }
 
     double lat(int row) {
-        return Rows.lat(rows, start(row));
+        return Rows.lat(data, headerAt(row));
     }
 
     double lon(int row) {
-        return Rows.lon(rows, start(row));
+        return Rows.lon(data, headerAt(row));
+    }
+
+    long version(int row) {
+        return Rows.version(data, headerAt(row));
     }
 
     /** The first row after this one that is on another position. */
@@ -63,51 +121,65 @@ final class Block extends Node {
         return row + 1 + Long.numberOfTrailingZeros(~(repeats >>> row >>> 1));
     }
 
-    /** Reads a row's header and its end; see {@link Prefetch}. */
-    int prefetch(int row) {
-        return rows[start(row)] + rows[start(row) + Rows.HEADER_BYTES] + rows[start(row + 1) - 1];
+    /** In the stored layout of {@link Rows}. */
+    byte[] copy(int row) {
+        int lengths = offset(row + 1) - offset(row);
+        byte[] whole = new byte[HEADER_BYTES + idBytes(lengths) + valueBytes(lengths)];
+        copyTo(row, row + 1, whole, 0, HEADER_BYTES, HEADER_BYTES + idBytes(lengths));
+        return whole;
     }
 
-    byte[] copy(int row) {
-        return Arrays.copyOfRange(rows, start(row), start(row + 1));
+    /**
+     * Copies a run of rows to three places, with headers as in {@link Rows}.
+     *
+     * @param valuesTo negative to leave the values out
+     * @return the ids and values copied, as an offset
+     */
+    int copyTo(int from, int to, byte[] into, int headersTo, int idsTo, int valuesTo) {
+        int start = offset(from);
+        int wanted = valuesTo < 0 ? MAX_ID_BYTES : -1;
+        int lengths = (offset(to) - start) & wanted;
+        System.arraycopy(data, headerAt(from), into, headersTo, HEADER_BYTES * (to - from));
+        System.arraycopy(data, headerAt(size) + idBytes(start), into, idsTo, idBytes(lengths));
+        if (valuesTo >= 0) {
+            System.arraycopy(data, valueBytes(start), into, valuesTo, valueBytes(lengths));
+        }
+        int source = headerAt(from) + Rows.LENGTHS_AT;
+        for (int i = 0; i < to - from; i++) {
+            int next = (int) INT.get(data, source + HEADER_BYTES * i);
+            int own = (next - start) & wanted;
+            Rows.putLengths(into, headersTo + HEADER_BYTES * i, idBytes(own), valueBytes(own));
+            start = next;
+        }
+        return lengths;
     }
 
     boolean hasSameId(int row, Block other, int otherRow) {
-        int at = other.start(otherRow);
-        int from = at + Rows.HEADER_BYTES;
-        return compareId(row, other.rows, from, from + Rows.idBytes(other.rows, at)) == 0;
+        return compareId(row, other.data, other.idAt(otherRow), other.idAt(otherRow + 1)) == 0;
     }
 
-    boolean hasRoom(int bytes) {
-        return size < MAX_ROWS && start(size) + bytes <= MAX_BYTES;
+    boolean hasRoom(byte[] row) {
+        return size < MAX_ROWS
+                && used() + Long.BYTES + row.length <= MAX_BYTES
+                && idBytes(end) + Rows.idBytes(row, 0) <= MAX_ID_BYTES;
     }
 
     /** Replaces a row if the new one has the same size and position. */
     boolean overwrite(int at, byte[] row) {
         boolean fits =
-                start(at + 1) - start(at) == row.length && lat(at) == Rows.lat(row, 0) && lon(at) == Rows.lon(row, 0);
+                offset(at + 1) - offset(at) == lengthsOf(row) && lat(at) == Rows.lat(row, 0) && lon(at) == Rows.lon(row, 0);
         if (fits) {
-            System.arraycopy(row, 0, rows, start(at), row.length);
+            fill(at, row);
         }
         return fits;
     }
 
-    /** @param loading whether more rows are likely to follow this one soon */
-    void insert(int at, Probe probe, byte[] row, boolean loading) {
-        int needed = start(size) + row.length;
-        if (size == stride) {
-            resizeColumns(Math.min(MAX_ROWS, size + (loading ? size : SPARE_ROWS)));
-        }
-        if (needed > rows.length) {
-            int whenFull = Math.min(MAX_BYTES, roomy(needed / (size + 1) * stride));
-            rows = Arrays.copyOf(rows, loading ? Math.max(needed, whenFull) : roomy(needed));
-        }
-        shift(at, at + 1, row.length);
-        keys[2 * at] = probe.cell();
-        keys[2 * at + 1] = probe.hash();
-        columns[at] = units(Rows.lat(row, 0));
-        columns[stride + at] = units(Rows.lon(row, 0));
-        System.arraycopy(row, 0, rows, start(at), row.length);
+    void insert(int at, long cell, byte[] row) {
+        int rowEnd = offset(at) + lengthsOf(row);
+        open(at, 1, lengthsOf(row));
+        LONG.set(data, cellsAt + Long.BYTES * at, cell);
+        INT.set(data, headerAt(at) + Rows.LENGTHS_AT, rowEnd);
+        fill(at, row);
         repeats = (repeats & first(at)) | (repeats & ~first(at)) << 1;
         markRepeat(at);
         markRepeat(at + 1);
@@ -115,43 +187,17 @@ final class Block extends Node {
 
     byte[] remove(int at) {
         byte[] row = copy(at);
-        shift(at + 1, at, -row.length);
+        close(at, at + 1);
         repeats = (repeats & first(at)) | ((repeats >>> 1) & ~first(at));
         markRepeat(at);
-        if (stride - size > 3 * SPARE_ROWS) {
-            resizeColumns(size + SPARE_ROWS);
-        }
-        if (rows.length > roomy(roomy(roomy(start(size))))) {
-            rows = Arrays.copyOf(rows, roomy(start(size)));
-        }
         return row;
-    }
-
-    /** Gives up all spare room. */
-    void trim() {
-        if (stride > size) {
-            resizeColumns(size);
-        }
-        if (rows.length > start(size)) {
-            rows = Arrays.copyOf(rows, start(size));
-        }
     }
 
     @Override
     Block cut(int from) {
-        Block rest = moveInto(new Block(size - from, start(size) - start(from)), from);
-        trim();
-        return rest;
-    }
-
-    /** As {@link #cut}, but both parts have room to become as large as the whole. */
-    Block cutRoomily(int from) {
-        return moveInto(new Block(stride, rows.length), from);
-    }
-
-    private Block moveInto(Block rest, int from) {
+        Block rest = new Block(hasher);
         rest.append(this, from);
-        size = from;
+        close(from, size);
         repeats &= first(from);
         return rest;
     }
@@ -163,18 +209,17 @@ final class Block extends Node {
 
     @Override
     boolean isSparse() {
-        return size < MAX_ROWS / 3 && start(size) < MAX_BYTES / 3;
+        return size < MAX_ROWS / 3 && used() < MAX_BYTES / 3;
     }
 
     @Override
     boolean absorb(Node sibling) {
         Block next = (Block) sibling;
-        int bytes = start(size) + next.start(next.size);
-        if (size + next.size > MAX_ROWS * 7 / 8 || bytes > MAX_BYTES * 7 / 8) {
+        if (size + next.size > MAX_ROWS * 7 / 8
+                || used() + next.used() > MAX_BYTES * 7 / 8
+                || idBytes(end) + idBytes(next.end) > MAX_ID_BYTES * 7 / 8) {
             return false;
         }
-        resizeColumns(size + next.size);
-        rows = Arrays.copyOf(rows, bytes);
         append(next, 0);
         return true;
     }
@@ -193,13 +238,13 @@ final class Block extends Node {
     }
 
     @Override
-    long rowBytes() {
-        return start(size);
+    long bytes() {
+        return idBytes(end) + valueBytes(end);
     }
 
     @Override
     long memoryBytes() {
-        return OBJECT_BYTES + 3 * ARRAY_HEADER_BYTES + 28L * stride + 8 + rows.length;
+        return OBJECT_BYTES + ARRAY_HEADER_BYTES + data.length;
     }
 
     @Override
@@ -209,7 +254,7 @@ final class Block extends Node {
 
     @Override
     int prefetch() {
-        return rows.length + columns.length + Prefetch.lines(keys, 2 * size) + Prefetch.lines(columns, 3 * stride);
+        return Prefetch.lines(data, cellsAt, idAt(size));
     }
 
     @Override
@@ -223,44 +268,98 @@ final class Block extends Node {
     }
 
     private int compareId(int row, byte[] id, int from, int to) {
-        int at = start(row) + Rows.HEADER_BYTES;
-        return Arrays.compareUnsigned(rows, at, at + Rows.idBytes(rows, start(row)), id, from, to);
+        return Arrays.compareUnsigned(data, idAt(row), idAt(row + 1), id, from, to);
     }
 
-    private static int roomy(int bytes) {
-        return bytes + Math.min(bytes, MAX_BYTES) / 12;
+    private static int lengthsOf(byte[] row) {
+        return Rows.valueBytes(row, 0) << ID_BITS | Rows.idBytes(row, 0);
     }
 
-    /** Moves the rows from {@code from} on so that they begin at {@code to}, and their bytes by {@code bytes}. */
-    private void shift(int from, int to, int bytes) {
-        int moved = size - from;
-        System.arraycopy(rows, start(from), rows, start(from) + bytes, start(size) - start(from));
-        System.arraycopy(keys, 2 * from, keys, 2 * to, 2 * moved);
-        System.arraycopy(columns, from, columns, to, moved);
-        System.arraycopy(columns, stride + from, columns, stride + to, moved);
-        int starts = 2 * stride;
-        System.arraycopy(columns, starts + from, columns, starts + to, moved + 1);
-        size = to + moved;
-        for (int i = starts + to; i <= starts + size; i++) {
-            columns[i] += bytes;
-        }
+    private int used() {
+        return FIXED_BYTES * size + idBytes(end) + valueBytes(end);
     }
 
-    /** Copies the other block's rows from {@code from} on, into room that is already there. */
+    private void fill(int at, byte[] row) {
+        int valueFrom = HEADER_BYTES + Rows.idBytes(row, 0);
+        System.arraycopy(row, 0, data, headerAt(at), Rows.LENGTHS_AT);
+        System.arraycopy(row, HEADER_BYTES, data, idAt(at), Rows.idBytes(row, 0));
+        System.arraycopy(row, valueFrom, data, valueBytes(offset(at)), row.length - valueFrom);
+    }
+
+    /** Copies in the other block's rows from {@code from} on. */
     private void append(Block other, int from) {
         int added = other.size - from;
         int seam = size;
-        int offset = start(seam) - other.start(from);
-        System.arraycopy(other.rows, other.start(from), rows, start(seam), other.start(other.size) - other.start(from));
-        System.arraycopy(other.keys, 2 * from, keys, 2 * seam, 2 * added);
-        System.arraycopy(other.columns, from, columns, seam, added);
-        System.arraycopy(other.columns, other.stride + from, columns, stride + seam, added);
-        for (int i = 1; i <= added; i++) {
-            columns[2 * stride + seam + i] = other.start(from + i) + offset;
-        }
-        size += added;
+        int start = end;
+        int otherStart = other.offset(from);
+        int lengths = other.end - otherStart;
+        open(seam, added, lengths);
+        byte[] source = other.data;
+        System.arraycopy(source, valueBytes(otherStart), data, valueBytes(start), valueBytes(lengths));
+        System.arraycopy(source, other.cellsAt + Long.BYTES * from, data, cellsAt + Long.BYTES * seam, Long.BYTES * added);
+        System.arraycopy(source, other.headerAt(from), data, headerAt(seam), HEADER_BYTES * added);
+        System.arraycopy(source, other.idAt(from), data, headerAt(size) + idBytes(start), idBytes(lengths));
+        addToOffsets(seam, start - otherStart);
         repeats |= ((other.repeats >>> from) & first(added)) << seam;
         markRepeat(seam);
+    }
+
+    /** Makes room in every column for so many rows, whose ids and values have these lengths. */
+    private void open(int at, int rows, int lengths) {
+        int headBytes = FIXED_BYTES * rows + idBytes(lengths);
+        int needed = used() + headBytes + valueBytes(lengths);
+        if (needed > data.length) {
+            moveTo(SpareArrays.take(needed));
+        }
+        int cell = cellsAt + Long.BYTES * at;
+        int value = valueBytes(offset(at));
+        int id = idAt(at);
+        shift(value, valueBytes(end), valueBytes(lengths));
+        shift(cellsAt, cell, -headBytes);
+        shift(cell, headerAt(at), Long.BYTES * rows - headBytes);
+        shift(headerAt(at), id, -idBytes(lengths));
+        cellsAt -= headBytes;
+        size += rows;
+        end += lengths;
+        addToOffsets(at + rows, lengths);
+    }
+
+    /** The reverse of {@link #open}. */
+    private void close(int from, int to) {
+        int start = offset(from);
+        int lengths = offset(to) - start;
+        int headBytes = FIXED_BYTES * (to - from) + idBytes(lengths);
+        shift(valueBytes(start + lengths), valueBytes(end), -valueBytes(lengths));
+        shift(headerAt(to), headerAt(size) + idBytes(start), idBytes(lengths));
+        shift(cellsAt + Long.BYTES * to, headerAt(from), headBytes - Long.BYTES * (to - from));
+        shift(cellsAt, cellsAt + Long.BYTES * from, headBytes);
+        cellsAt += headBytes;
+        size -= to - from;
+        end -= lengths;
+        addToOffsets(from, -lengths);
+        if (size > 0 && SpareArrays.isTooLarge(data, used())) {
+            moveTo(SpareArrays.take(used()));
+        }
+    }
+
+    private void shift(int from, int to, int by) {
+        System.arraycopy(data, from, data, from + by, to - from);
+    }
+
+    private void addToOffsets(int from, int lengths) {
+        int at = headerAt(0) + Rows.LENGTHS_AT;
+        for (int row = from; row < size; row++) {
+            INT.set(data, at + HEADER_BYTES * row, (int) INT.get(data, at + HEADER_BYTES * row) + lengths);
+        }
+    }
+
+    private void moveTo(byte[] array) {
+        int headBytes = data.length - cellsAt;
+        System.arraycopy(data, 0, array, 0, valueBytes(end));
+        System.arraycopy(data, cellsAt, array, array.length - headBytes, headBytes);
+        SpareArrays.give(data);
+        data = array;
+        cellsAt = array.length - headBytes;
     }
 
     private void markRepeat(int row) {
@@ -269,15 +368,5 @@ final class Block extends Node {
         }
         boolean same = row > 0 && cell(row) == cell(row - 1) && lat(row) == lat(row - 1) && lon(row) == lon(row - 1);
         repeats = same ? repeats | 1L << row : repeats & ~(1L << row);
-    }
-
-    private void resizeColumns(int capacity) {
-        int[] resized = new int[3 * capacity + 1];
-        System.arraycopy(columns, 0, resized, 0, size);
-        System.arraycopy(columns, stride, resized, capacity, size);
-        System.arraycopy(columns, 2 * stride, resized, 2 * capacity, size + 1);
-        columns = resized;
-        stride = capacity;
-        keys = Arrays.copyOf(keys, 2 * capacity);
     }
 }

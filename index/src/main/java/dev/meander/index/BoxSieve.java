@@ -2,24 +2,13 @@ package dev.meander.index;
 
 import dev.meander.geo.Box;
 
-/** A sieve for a box. Rows within two column units of an edge are in doubt, and so are those at a pole. */
+/** A sieve for a box, whose own test of a row is cheap enough. */
 final class BoxSieve extends Sieve {
-    private static final int SLACK = 2;
-    private static final int POLE = Block.units(90);
-
     private final Box box;
-    private final int south;
-    private final int north;
-    private final int west;
-    private final long width;
 
     BoxSieve(Box box) {
         super(box);
         this.box = box;
-        south = Block.units(box.south());
-        north = Block.units(box.north());
-        west = Block.units(box.west());
-        width = Math.round(box.width() * Block.UNITS_PER_DEGREE);
     }
 
     @Override
@@ -47,17 +36,6 @@ final class BoxSieve extends Sieve {
 
     @Override
     long select(Block block, long candidates) {
-        long inside = 0;
-        long doubtful = 0;
-        for (int row = 0; row < block.size; row++) {
-            int lat = block.columns[row];
-            long eastward = Integer.toUnsignedLong(block.columns[block.stride + row] - west + SLACK) - SLACK;
-            if (lat > south && lat < north && eastward > SLACK && eastward < width - SLACK) {
-                inside |= 1L << row;
-            } else if (lat >= south && lat <= north && (eastward <= width + SLACK || Math.abs(lat) == POLE)) {
-                doubtful |= 1L << row;
-            }
-        }
-        return (candidates & inside) | settle(block, candidates & doubtful);
+        return settle(block, candidates);
     }
 }

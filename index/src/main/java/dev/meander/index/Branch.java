@@ -19,12 +19,15 @@ final class Branch extends Node {
     Node[] children;
     double[] boxes;
 
+    /** Cell and hash of each child. */
+    private long[] keys;
+
     private long count;
-    private long rowBytes;
+    private long bytes;
     private long memoryBelow;
 
     Branch(int capacity) {
-        super(capacity);
+        keys = new long[2 * capacity];
         children = new Node[capacity];
         boxes = new double[Boxes.WIDTH * capacity];
     }
@@ -42,12 +45,11 @@ final class Branch extends Node {
      * children, for its parent to cut.
      *
      * @param last whether no row of the layer comes after this branch
-     * @param filling whether blocks take the room that they will soon need
      * @return false, with nothing changed, if the item is there with another size or position
      */
-    boolean put(Probe probe, byte[] row, boolean last, boolean filling) {
+    boolean put(Probe probe, byte[] row, boolean last, NameHash hasher) {
         if (size == 0) {
-            add(0, blockWith(probe, row, 1, row.length));
+            add(0, blockWith(probe, row, hasher));
             return true;
         }
         int slot = route(probe);
@@ -57,18 +59,18 @@ final class Branch extends Node {
             if (at >= 0) {
                 return block.overwrite(at, row);
             }
-            if (!block.hasRoom(row.length)) {
-                putBesideFull(slot, ~at, probe, row, last, filling);
+            if (!block.hasRoom(row)) {
+                putBesideFull(slot, ~at, probe, row, last, hasher);
                 return true;
             }
             tally(block, -1);
-            block.insert(~at, probe, row, filling || (lastChild && ~at == block.size));
+            block.insert(~at, probe.cell(), row);
             grew(slot, probe, row);
             return true;
         }
         Branch branch = (Branch) children[slot];
         tally(branch, -1);
-        if (!branch.put(probe, row, lastChild, filling)) {
+        if (!branch.put(probe, row, lastChild, hasher)) {
             tally(branch, 1);
             return false;
         }
@@ -104,7 +106,7 @@ final class Branch extends Node {
             drop(slot);
             return row;
         }
-        copyFirstKey(slot);
+        renewFirstKey(slot, probe);
         if (Boxes.mayShrink(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0))) {
             child.measure(boxes, slot);
         }
@@ -114,33 +116,24 @@ final class Branch extends Node {
         return row;
     }
 
-    /** Trims the block that holds the row of this rank, and returns how many rows it has from that one on. */
-    long trimAt(long rank) {
-        int slot = 0;
-        long rest = rank;
-        while (rest >= children[slot].count()) {
-            rest -= children[slot++].count();
-        }
-        tally(children[slot], -1);
-        long passed = switch (children[slot]) {
-            case Branch branch -> branch.trimAt(rest);
-            case Block block -> {
-                block.trim();
-                yield block.size - rest;
-            }
-        };
-        tally(children[slot], 1);
-        return passed;
-    }
-
     void add(int slot, Node child) {
-        if (size == capacity()) {
+        if (size == children.length) {
             resize(size + Math.min(size + 1, 4));
         }
         copy(this, slot, slot + 1, size - slot);
         size++;
         children[slot] = child;
         adopt(slot);
+    }
+
+    @Override
+    long cell(int slot) {
+        return keys[2 * slot];
+    }
+
+    @Override
+    long hash(int slot) {
+        return keys[2 * slot + 1];
     }
 
     @Override
@@ -196,13 +189,13 @@ final class Branch extends Node {
     }
 
     @Override
-    long rowBytes() {
-        return rowBytes;
+    long bytes() {
+        return bytes;
     }
 
     @Override
     long memoryBytes() {
-        return OBJECT_BYTES + 3 * ARRAY_HEADER_BYTES + (long) CHILD_BYTES * capacity() + memoryBelow;
+        return OBJECT_BYTES + 3 * ARRAY_HEADER_BYTES + (long) CHILD_BYTES * children.length + memoryBelow;
     }
 
     @Override
@@ -237,27 +230,23 @@ final class Branch extends Node {
         return slot;
     }
 
-    private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last, boolean filling) {
+    private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last, NameHash hasher) {
         Block full = (Block) children[slot];
         if (last && slot == size - 1 && at == full.size) {
-            // Probably a load in key order: this block stays full, and the next will be about as large.
-            int bytes = Math.max(row.length, Math.min(Block.MAX_BYTES, full.rows.length));
-            tally(full, -1);
-            full.trim();
-            tally(full, 1);
-            add(size, blockWith(probe, row, full.size, bytes));
+            // Probably a load in key order, so this block stays full.
+            add(size, blockWith(probe, row, hasher));
         } else if (full.size == 1 || (row.length > Block.MAX_BYTES / 2 && (at == 0 || at == full.size))) {
-            add(slot + Math.min(at, 1), blockWith(probe, row, 1, row.length));
+            add(slot + Math.min(at, 1), blockWith(probe, row, hasher));
         } else {
             int from = row.length > Block.MAX_BYTES / 2 ? at : full.size / 2;
-            cutChild(slot, _ -> filling ? full.cutRoomily(from) : full.cut(from));
-            put(probe, row, last, filling);
+            cutChild(slot, block -> block.cut(from));
+            put(probe, row, last, hasher);
         }
     }
 
-    private static Block blockWith(Probe probe, byte[] row, int capacity, int byteCapacity) {
-        Block block = new Block(capacity, byteCapacity);
-        block.insert(0, probe, row, false);
+    private static Block blockWith(Probe probe, byte[] row, NameHash hasher) {
+        Block block = new Block(hasher);
+        block.insert(0, probe.cell(), row);
         return block;
     }
 
@@ -313,10 +302,15 @@ final class Branch extends Node {
     /** As {@link #adopt}, for a child that only gained this row. */
     private void grew(int slot, Probe probe, byte[] row) {
         tally(children[slot], 1);
-        if (probe.cell() <= cell(slot)) {
+        renewFirstKey(slot, probe);
+        Boxes.include(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0));
+    }
+
+    /** For a child that gained or lost this row. */
+    private void renewFirstKey(int slot, Probe probe) {
+        if (probe.cell() < cell(slot) || (probe.cell() == cell(slot) && probe.hash() <= hash(slot))) {
             copyFirstKey(slot);
         }
-        Boxes.include(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0));
     }
 
     private void copyFirstKey(int slot) {
@@ -326,7 +320,7 @@ final class Branch extends Node {
 
     private void tally(Node child, int sign) {
         count += sign * child.count();
-        rowBytes += sign * child.rowBytes();
+        bytes += sign * child.bytes();
         memoryBelow += sign * child.memoryBytes();
     }
 

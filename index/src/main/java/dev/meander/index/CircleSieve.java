@@ -3,6 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
+import dev.meander.protocol.Rows;
 
 /**
  * Two ellipses in latitude and longitude, one wholly inside the circle and one around it. For a circle of 1 km they
@@ -13,42 +14,36 @@ import dev.meander.geo.Geo;
  * and bound each sine by its angle.
  */
 final class CircleSieve extends Sieve {
-    /** In column units: covers the rounding of both the centre and the item, on both axes. */
-    private static final double SLACK = 2;
-    /** Covers the arithmetic in floats. */
+    /** In degrees: covers the rounding of a difference of longitudes. */
+    private static final double SLACK = 1e-9;
+    /** Covers the rounding of the distance, which is worst at the antipode. */
     private static final double RELATIVE_SLACK = 1e-6;
-
-    private static final double SQUARE_UNITS = Block.UNITS_PER_DEGREE * Block.UNITS_PER_DEGREE;
 
     private final double lat;
     private final double lon;
-    private final int latUnits;
-    private final int lonUnits;
-    // An ellipse is y² + weight * x² <= limit, in column units.
-    private final float innerWeight;
-    private final float innerLimit;
-    private final float outerWeight;
-    private final float outerLimit;
+    // An ellipse is y² + weight * x² <= limit, in degrees.
+    private final double innerWeight;
+    private final double innerLimit;
+    private final double outerWeight;
+    private final double outerLimit;
 
     CircleSieve(Circle circle) {
         super(circle);
         lat = circle.lat();
         lon = circle.lon();
-        latUnits = Block.units(lat);
-        lonUnits = Block.units(lon);
         double radians = Math.min(Math.PI, circle.radiusMeters() / Geo.EARTH_RADIUS_METERS);
         double degrees = Math.toDegrees(radians);
         double cos = Degrees.cos(lat);
         double chord = Math.toDegrees(2 * Degrees.sin(degrees / 2));
-        double inner = chord * Block.UNITS_PER_DEGREE * (1 - RELATIVE_SLACK) - SLACK;
-        double outer = degrees * Block.UNITS_PER_DEGREE * (1 + RELATIVE_SLACK) + SLACK;
+        double inner = chord * (1 - RELATIVE_SLACK) - SLACK;
+        double outer = degrees * (1 + RELATIVE_SLACK) + SLACK;
         boolean everything = circle.radiusMeters() >= Geo.MAX_DISTANCE_METERS;
-        innerWeight = (float) (cos * Degrees.cos(Math.max(0, Math.abs(lat) - degrees)));
-        innerLimit = everything ? Float.MAX_VALUE : inner > 0 ? (float) (inner * inner) : -1;
-        outerLimit = (float) (outer * outer);
+        innerWeight = cos * Degrees.cos(Math.max(0, Math.abs(lat) - degrees));
+        innerLimit = everything ? Double.MAX_VALUE : inner > 0 ? inner * inner : -1;
+        outerLimit = outer * outer;
         if (Math.abs(lat) + degrees < 90 - 1e-6) {
             double widest = Math.PI / 2 * Math.min(1, radians / cos);
-            outerWeight = (float) (cos * Degrees.cos(Math.abs(lat) + degrees) * (1 - widest * widest / 12));
+            outerWeight = cos * Degrees.cos(Math.abs(lat) + degrees) * (1 - widest * widest / 12);
         } else {
             outerWeight = 0;
         }
@@ -58,30 +53,30 @@ final class CircleSieve extends Sieve {
     boolean misses(double[] boxes, int slot) {
         double y = positive(latToMiddle(boxes, slot) - halfHeight(boxes, slot));
         double x = positive(lonToMiddle(boxes, slot) - halfWidth(boxes, slot));
-        return (y * y + outerWeight * x * x) * SQUARE_UNITS > outerLimit;
+        return y * y + outerWeight * x * x > outerLimit;
     }
 
     @Override
     boolean holds(double[] boxes, int slot) {
         double y = latToMiddle(boxes, slot) + halfHeight(boxes, slot);
         double x = lonToMiddle(boxes, slot) + halfWidth(boxes, slot);
-        return (y * y + innerWeight * x * x) * SQUARE_UNITS <= innerLimit;
+        return y * y + innerWeight * x * x <= innerLimit;
     }
 
     @Override
     long select(Block block, long candidates) {
-        int[] columns = block.columns;
-        int stride = block.stride;
+        byte[] data = block.data;
+        int headers = block.headerAt(0);
         long pastInner = 0;
         long pastOuter = 0;
         for (int row = block.size - 1; row >= 0; row--) {
-            float y = (float) (columns[row] - latUnits);
-            float x = (float) (columns[stride + row] - lonUnits);
+            double y = Rows.lat(data, headers + Rows.HEADER_BYTES * row) - lat;
+            double x = Degrees.apart(Rows.lon(data, headers + Rows.HEADER_BYTES * row), lon);
             y *= y;
             x *= x;
             // Sign bits in place of branches, which the rim would make unpredictable.
-            pastInner = pastInner << 1 | Float.floatToRawIntBits(innerLimit - y - innerWeight * x) >>> 31;
-            pastOuter = pastOuter << 1 | Float.floatToRawIntBits(outerLimit - y - outerWeight * x) >>> 31;
+            pastInner = pastInner << 1 | Double.doubleToRawLongBits(innerLimit - y - innerWeight * x) >>> 63;
+            pastOuter = pastOuter << 1 | Double.doubleToRawLongBits(outerLimit - y - outerWeight * x) >>> 63;
         }
         return (candidates & ~pastInner) | settle(block, candidates & pastInner & ~pastOuter);
     }
@@ -91,8 +86,7 @@ final class CircleSieve extends Sieve {
     }
 
     private double lonToMiddle(double[] boxes, int slot) {
-        double apart = Math.abs((Boxes.west(boxes, slot) + Boxes.east(boxes, slot)) / 2 - lon);
-        return 180 - Math.abs(180 - apart);
+        return Degrees.apart((Boxes.west(boxes, slot) + Boxes.east(boxes, slot)) / 2, lon);
     }
 
     private static double halfHeight(double[] boxes, int slot) {

@@ -3,14 +3,14 @@ package dev.meander.index;
 /** Adds rows to a search's hits unless their name is there already. */
 final class DistinctHits {
     private final Hits hits;
-    /** Open addressing by the name's hash. An entry is the hit's number, from 1, and the row in its block. */
-    private final int[] table;
+    /** Open addressing by a hash of the name. An entry is the hash's upper half, the hit's number from 1, and its row. */
+    private final long[] table;
 
     private int size;
 
     DistinctHits(Hits hits, int limit) {
         this.hits = hits;
-        this.table = new int[Integer.highestOneBit(3 * limit) * 2];
+        this.table = new long[Integer.highestOneBit(3 * limit) * 2];
     }
 
     int size() {
@@ -18,19 +18,19 @@ final class DistinctHits {
     }
 
     void add(Layer layer, Block block, int row) {
-        long hash = block.hash(row);
+        long hash = block.idHash(row, layer.name.hashCode());
         int slot = (int) hash & (table.length - 1);
         for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
-            int hit = table[slot] / Block.MAX_ROWS - 1;
-            int hitRow = table[slot] % Block.MAX_ROWS;
-            if (hits.blocks[hit].hash(hitRow) == hash
+            int hit = (int) table[slot] / Block.MAX_ROWS - 1;
+            int hitRow = (int) table[slot] % Block.MAX_ROWS;
+            if ((table[slot] ^ hash) >>> 32 == 0
                     && hits.layers[hit].name.equals(layer.name)
                     && block.hasSameId(row, hits.blocks[hit], hitRow)) {
                 return;
             }
         }
         hits.add(layer, block, 1L << row);
-        table[slot] = hits.size * Block.MAX_ROWS + row;
+        table[slot] = (hash >>> 32 << 32) | (hits.size * (long) Block.MAX_ROWS + row);
         size++;
     }
 }

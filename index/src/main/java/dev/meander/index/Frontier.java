@@ -3,6 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
+import dev.meander.protocol.Rows;
 import java.util.Arrays;
 import java.util.Queue;
 
@@ -13,9 +14,8 @@ import java.util.Queue;
 final class Frontier {
     private static final int LOOKAHEAD = 64;
     private static final double METERS_PER_DEGREE = Math.toRadians(Geo.EARTH_RADIUS_METERS);
-    private static final double METERS_PER_UNIT = METERS_PER_DEGREE / Block.UNITS_PER_DEGREE;
-    /** Covers the rounding of both the centre and the item to column units. */
-    private static final float ROUNDING_METERS = (float) (1.5 * METERS_PER_UNIT);
+    /** Covers the rounding of a difference of longitudes. */
+    private static final float ROUNDING_METERS = 1e-6f;
     /** Takes off more than the arithmetic in floats can have added. */
     private static final float ROUND_DOWN = 1 - 1e-6f;
 
@@ -112,7 +112,7 @@ final class Frontier {
             Opened opened = openedAt(duePlaces[i]);
             Block block = (Block) opened.node;
             int row = duePlaces[i] - opened.place;
-            sum += block.prefetch(row) + (int) block.hash(row);
+            sum += block.data[block.idAt(row)];
         }
         Prefetch.keep(sum);
     }
@@ -132,7 +132,7 @@ final class Frontier {
         if (!opened.prefetched) {
             // Siblings that are no farther off than a part of this child's height are likely to be wanted next.
             double height = (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) * METERS_PER_DEGREE;
-            Prefetch.children(branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3));
+            Prefetch.children(branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), false);
             opened.prefetched = true;
         }
         switch (branch.children[slot]) {
@@ -164,26 +164,25 @@ final class Frontier {
         double north = Boxes.north(boxes, slot);
         double latReach = Math.max(north - circle.lat(), circle.lat() - south);
         double lonReach = Math.max(Boxes.east(boxes, slot) - circle.lon(), circle.lon() - Boxes.west(boxes, slot));
-        float latWeight = (float) weight(latReach);
-        float lonWeight = (float) (weight(lonReach) * cosLat * Degrees.cos(Math.max(north, -south)));
-        int lat = Block.units(circle.lat());
-        int lon = Block.units(circle.lon());
-        int[] columns = block.columns;
+        double latWeight = weight(latReach);
+        double lonWeight = weight(lonReach) * cosLat * Degrees.cos(Math.max(north, -south));
+        byte[] data = block.data;
+        int headers = block.headerAt(0);
         long heads = (~block.repeats | 1L << opened.from) & Block.range(opened.from, opened.to);
         for (; heads != 0; heads &= heads - 1) {
             int row = Long.numberOfTrailingZeros(heads);
-            float y = (float) (columns[row] - lat);
-            float x = (float) (columns[block.stride + row] - lon);
-            float meters = (float) Math.sqrt(latWeight * y * y + lonWeight * x * x);
+            double y = Rows.lat(data, headers + Rows.HEADER_BYTES * row) - circle.lat();
+            double x = Degrees.apart(Rows.lon(data, headers + Rows.HEADER_BYTES * row), circle.lon());
+            float meters = (float) Math.sqrt((float) (latWeight * y * y + lonWeight * x * x));
             bounds.set(opened.place + row, meters * ROUND_DOWN - ROUNDING_METERS);
         }
         bounds.settle(opened.place);
     }
 
-    /** Square metres of chord, at least, for each square unit of an angle up to this large. */
+    /** Square metres of chord, at least, for each square degree of an angle up to this large. */
     private static double weight(double degrees) {
         double radians = Math.toRadians(Math.min(degrees, 180));
-        return (1 - radians * radians / 12) * METERS_PER_UNIT * METERS_PER_UNIT;
+        return (1 - radians * radians / 12) * METERS_PER_DEGREE * METERS_PER_DEGREE;
     }
 
     private Opened open(Source source, Node node, boolean straddles) {

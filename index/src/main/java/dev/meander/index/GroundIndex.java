@@ -12,23 +12,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The items of one range, as searches read them: a tree of blocks for each layer. Rows are in the layout of {@link
+ * The items of one range, as searches read them: a tree of blocks for each layer. Rows come and go in the layout of {@link
  * Rows}, and an item's cell must be that of its row's position. For one thread at a time.
  */
 public final class GroundIndex {
     private static final int SAMPLES_PER_PART = 64;
-    private static final int FILLING_TICKS = 20;
-    private static final int TRIMS_PER_TICK = 6;
 
     private final Map<String, Layer> layers = new LinkedHashMap<>();
     private long count;
-    private long rowBytes;
+    private long bytes;
     private long memoryBytes;
     private boolean mayRepeat;
-    private long countAtTick;
-    private int fillingTicks;
-    /** The rank, over all layers, of the first row whose block may have room left from filling. */
-    private long trimFrom = Long.MAX_VALUE;
 
     /** A copy of the row. */
     public byte @Nullable [] get(long cell, ItemName name) {
@@ -43,14 +37,14 @@ public final class GroundIndex {
         Probe probe = Probe.of(cell, name);
         Block block = blockOf(name, probe);
         int at = block == null ? -1 : block.find(probe);
-        return block == null || at < 0 ? 0 : Rows.version(block.rows, block.start(at));
+        return block == null || at < 0 ? 0 : block.version(at);
     }
 
     /** Copies the row in, over any that the item has in that cell. Puts in key order leave the blocks full. */
     public void put(long cell, ItemName name, byte[] row) {
-        Layer layer = layers.computeIfAbsent(name.layer(), Layer::new);
+        Layer layer = layers.computeIfAbsent(name.layer(), key -> new Layer(key, NameHash.forLayerOf(name)));
         tally(layer, -1);
-        layer.put(Probe.of(cell, name), row, fillingTicks > 0);
+        layer.put(Probe.of(cell, name), row);
         tally(layer, 1);
     }
 
@@ -69,42 +63,10 @@ public final class GroundIndex {
         return row;
     }
 
-    /**
-     * To be called about ten times a second. While the index grows fast its blocks take their full size at once, since
-     * each step of growth leaves the collector a block to copy; afterwards they give the spare room back, a few a call.
-     */
-    public void tick() {
-        boolean growing = count - countAtTick > Math.max(8, count / 5000);
-        countAtTick = count;
-        fillingTicks = growing ? FILLING_TICKS : Math.max(0, fillingTicks - 1);
-        if (fillingTicks > 0) {
-            trimFrom = 0;
-            return;
-        }
-        for (int i = 0; i < TRIMS_PER_TICK && trimFrom < count; i++) {
-            trimNext();
-        }
-        trimFrom = trimFrom < count ? trimFrom : Long.MAX_VALUE;
-    }
-
-    private void trimNext() {
-        long rank = trimFrom;
-        for (Layer layer : layers.values()) {
-            if (rank < layer.root.count()) {
-                tally(layer, -1);
-                trimFrom += layer.root.trimAt(rank);
-                tally(layer, 1);
-                return;
-            }
-            rank -= layer.root.count();
-        }
-    }
-
     /** Moves the items at or after the key to a new index. Cuts one path of each layer's tree and shares the rest. */
     public GroundIndex splitOff(Key from) {
         GroundIndex rest = new GroundIndex();
         rest.mayRepeat = mayRepeat;
-        trimFrom = trimFrom < count ? 0 : trimFrom;
         for (Layer layer : layers.values()) {
             tally(layer, -1);
             Layer moved = layer.splitOff(from);
@@ -138,7 +100,7 @@ public final class GroundIndex {
 
     /** Of ids and values. */
     public long bytes() {
-        return rowBytes - count * Rows.HEADER_BYTES;
+        return bytes;
     }
 
     /** Heap in use, spare room included. */
@@ -203,7 +165,7 @@ public final class GroundIndex {
     private void tally(Layer layer, int sign) {
         if (!layer.isEmpty()) {
             count += sign * layer.root.count();
-            rowBytes += sign * layer.root.rowBytes();
+            bytes += sign * layer.root.bytes();
             memoryBytes += sign * layer.memoryBytes();
         }
     }

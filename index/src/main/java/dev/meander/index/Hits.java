@@ -108,20 +108,8 @@ final class Hits {
 
     /** The size of these rows in a reply. */
     int bytes(Block block, long chosen) {
-        int total = 0;
-        if (withValues) {
-            // Each run of rows has two edges: its start and its end.
-            for (long edges = chosen ^ chosen << 1; edges != 0; edges &= edges - 1) {
-                total -= block.start(Long.numberOfTrailingZeros(edges));
-                edges &= edges - 1;
-                total += block.start(Long.numberOfTrailingZeros(edges));
-            }
-        } else {
-            for (long rest = chosen; rest != 0; rest &= rest - 1) {
-                total += Rows.HEADER_BYTES + Rows.idBytes(block.rows, block.start(Long.numberOfTrailingZeros(rest)));
-            }
-        }
-        return total;
+        int lengths = block.lengths(chosen);
+        return Rows.HEADER_BYTES * Long.bitCount(chosen) + Block.idBytes(lengths) + (withValues ? Block.valueBytes(lengths) : 0);
     }
 
     private static long upTo(Block block, Key key) {

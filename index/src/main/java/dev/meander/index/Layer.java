@@ -5,20 +5,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The items of one layer in one range. */
 final class Layer {
-    /** This object, its name and its entry in the range's map. */
-    private static final int OBJECT_BYTES = 120;
+    /** This object, its name, its hasher and its entry in the range's map. */
+    private static final int OBJECT_BYTES = 160;
 
     final String name;
     Branch root = new Branch(1);
 
-    Layer(String name) {
+    private final NameHash hasher;
+
+    Layer(String name, NameHash hasher) {
         this.name = name;
+        this.hasher = hasher;
     }
 
-    void put(Probe probe, byte[] row, boolean filling) {
-        if (!root.put(probe, row, true, filling)) {
+    void put(Probe probe, byte[] row) {
+        if (!root.put(probe, row, true, hasher)) {
             remove(probe);
-            root.put(probe, row, true, filling);
+            root.put(probe, row, true, hasher);
         }
         if (root.size > Branch.MAX_CHILDREN) {
             Branch above = above(root);
@@ -34,7 +37,7 @@ final class Layer {
     }
 
     Layer splitOff(Key from) {
-        Layer rest = new Layer(name);
+        Layer rest = new Layer(name, hasher);
         rest.root = root.splitOff(from);
         rest.shorten();
         shorten();
@@ -71,7 +74,7 @@ final class Layer {
     }
 
     long memoryBytes() {
-        return OBJECT_BYTES + name.length() + root.memoryBytes();
+        return OBJECT_BYTES + 2L * name.length() + root.memoryBytes();
     }
 
     private void shorten() {

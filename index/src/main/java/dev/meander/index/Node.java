@@ -7,17 +7,18 @@ abstract sealed class Node permits Block, Branch {
     static final int ARRAY_HEADER_BYTES = 16;
 
     int size;
-    /** Cell and hash of each entry. A child's is that of its first row. */
-    long[] keys;
 
-    Node(int capacity) {
-        keys = new long[2 * capacity];
-    }
+    /** Of an entry's key. A child's is that of its first row. */
+    abstract long cell(int entry);
+
+    /** Dear in a block, so to be asked only when cells tie. */
+    abstract long hash(int entry);
 
     /** Rows in and under this node. */
     abstract long count();
 
-    abstract long rowBytes();
+    /** Of ids and values. */
+    abstract long bytes();
 
     abstract long memoryBytes();
 
@@ -46,20 +47,8 @@ abstract sealed class Node permits Block, Branch {
     /** The first entry that can hold a row at or after the key. */
     abstract int firstFrom(Key key);
 
-    final long cell(int entry) {
-        return keys[2 * entry];
-    }
-
-    final long hash(int entry) {
-        return keys[2 * entry + 1];
-    }
-
     final Key key(int entry) {
         return new Key(cell(entry), hash(entry));
-    }
-
-    final int capacity() {
-        return keys.length / 2;
     }
 
     /** How many entries are before the key. */
@@ -76,7 +65,7 @@ abstract sealed class Node permits Block, Branch {
         int high = size;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (cell(middle) < cell || (cell(middle) == cell && hash(middle) < hash)) {
+            if (cell(middle) < cell || (cell(middle) == cell && hash > 0 && hash(middle) < hash)) {
                 low = middle + 1;
             } else {
                 high = middle;

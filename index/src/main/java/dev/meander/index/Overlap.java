@@ -2,7 +2,7 @@ package dev.meander.index;
 
 import java.util.function.LongPredicate;
 
-/** Finds out whether two trees may hold the same name, by the hashes of their rows. */
+/** Finds out whether two trees of one layer may hold the same name, by the hashes of their ids. */
 final class Overlap {
     /** Open addressing. The sign bit marks a slot as taken. */
     private final long[] slots;
@@ -33,7 +33,7 @@ final class Overlap {
 
     private static boolean anyHash(Node node, LongPredicate test) {
         for (int i = 0; i < node.size; i++) {
-            if (node instanceof Branch branch ? anyHash(branch.children[i], test) : test.test(node.hash(i))) {
+            if (node instanceof Branch branch ? anyHash(branch.children[i], test) : test.test(((Block) node).idHash(i, 0))) {
                 return true;
             }
         }

@@ -13,6 +13,8 @@ final class Pile implements Comparable<Pile> {
     private final boolean straddles;
 
     private int at;
+    /** Of the first entry; negative until it is needed. */
+    private long hash = -1;
 
     Pile(Source source, Node node, int from, int end, boolean straddles, double distance) {
         this.source = source;
@@ -33,6 +35,7 @@ final class Pile implements Comparable<Pile> {
 
     void advance() {
         at++;
+        hash = -1;
     }
 
     /** The entries of the first child. */
@@ -50,6 +53,13 @@ final class Pile implements Comparable<Pile> {
             return distance < other.distance ? -1 : 1;
         }
         int order = Long.compare(node.cell(at), other.node.cell(other.at));
-        return order != 0 ? order : Long.compare(node.hash(at), other.node.hash(other.at));
+        return order != 0 ? order : Long.compare(hash(), other.hash());
+    }
+
+    private long hash() {
+        if (hash < 0) {
+            hash = node.hash(at);
+        }
+        return hash;
     }
 }

@@ -10,9 +10,9 @@ final class Prefetch {
 
     private Prefetch() {}
 
-    static int lines(int[] array, int length) {
-        int sum = 0;
-        for (int i = 0; i < length; i += LINE_BYTES / Integer.BYTES) {
+    static int lines(byte[] array, int from, int to) {
+        int sum = from < to ? array[to - 1] : 0;
+        for (int i = from; i < to; i += LINE_BYTES) {
             sum += array[i];
         }
         return sum;
@@ -35,7 +35,7 @@ final class Prefetch {
     }
 
     /** What a search reads of these children: first the objects, then the heads of their arrays, then the rest. */
-    static void children(Branch branch, long slots) {
+    static void children(Branch branch, long slots, boolean withIds) {
         int sum = 0;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             sum += branch.children[Long.numberOfTrailingZeros(rest)].size;
@@ -43,13 +43,13 @@ final class Prefetch {
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             Node child = branch.children[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
-                    ? block.columns.length + block.rows.length
+                    ? block.data.length + block.data[block.headerAt(0)]
                     : ((Branch) child).boxes.length + ((Branch) child).children.length;
         }
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             Node child = branch.children[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
-                    ? lines(block.columns, 3 * block.stride)
+                    ? lines(block.data, block.headerAt(0), withIds ? block.idAt(block.size) : block.headerAt(block.size))
                     : lines(((Branch) child).boxes, Boxes.WIDTH * child.size);
         }
         keep(sum);

@@ -4,7 +4,7 @@ import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
 
-/** Settles the clear cases of an area from boxes and rounded columns, and leaves the rest to the area itself. */
+/** Settles the clear cases of an area by cheap bounds, and leaves the rest to the area itself. */
 abstract sealed class Sieve permits CircleSieve, BoxSieve {
     private final Area area;
 

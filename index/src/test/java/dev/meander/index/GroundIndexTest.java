@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -64,7 +66,7 @@ class GroundIndexTest {
         Ranges ranges = new Ranges();
         items.forEach(ranges::put);
         GroundIndex index = ranges.at(Key.FIRST);
-        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(60);
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(42);
         index.quantiles(10).forEach(ranges::split);
         assertThat(ranges.byStart.values())
                 .hasSize(10)
@@ -72,21 +74,19 @@ class GroundIndexTest {
     }
 
     @Test
-    void theRoomTakenWhileFillingIsGivenBackAfterwards() {
+    void writesInAnyOrderKeepLittleSpareRoomAndAllocateFewArrays() {
         Random random = new Random(1);
+        List<Item> items = IntStream.range(0, 50_000)
+                .mapToObj(i -> Item.of("l" + i % 3, "id" + i, random.nextDouble(), 8, 1, 100))
+                .toList();
         Ranges ranges = new Ranges();
         GroundIndex index = ranges.at(Key.FIRST);
-        for (int i = 0; i < 50_000; i++) {
-            ranges.put(Item.of("l" + i % 3, "id" + i, random.nextDouble(), 8, 1, 100));
-            if (i % 100 == 0) {
-                index.tick();
-            }
-        }
-        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isGreaterThan(100);
-        for (int tick = 0; tick < 300; tick++) {
-            index.tick();
-        }
-        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(62);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        items.forEach(ranges::put);
+        // A new array at every other write would be 3,000 bytes a write.
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / items.size()).isLessThan(1200);
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(45);
     }
 
     @Test
@@ -113,11 +113,11 @@ class GroundIndexTest {
 
     @Test
     void namesThatShareAHashStayApart() {
-        Layer layer = new Layer("l");
+        Layer layer = new Layer("l", GroundIndexTest::collidingHash);
         List<Item> items = IntStream.range(0, 3000)
                 .mapToObj(i -> Item.of("l", "id" + i, 1, 2, i, 5))
                 .toList();
-        items.forEach(item -> layer.put(colliding(item), item.row(), false));
+        items.forEach(item -> layer.put(colliding(item), item.row()));
         assertSound(layer.root);
         for (Item item : items) {
             assertArrayEquals(item.row(), layer.remove(colliding(item)));
@@ -126,10 +126,14 @@ class GroundIndexTest {
         assertTrue(layer.isEmpty());
     }
 
+    private static long collidingHash(byte[] ids, int from, int to) {
+        return (ids[to - 1] + to - from) % 3;
+    }
+
     private static Probe colliding(Item item) {
         return new Probe(
                 item.cell(),
-                item.version() % 3,
+                collidingHash(item.name().bytes(), item.name().idOffset(), item.name().bytes().length),
                 item.name().bytes(),
                 item.name().idOffset());
     }
@@ -167,7 +171,7 @@ class GroundIndexTest {
             assertArrayEquals(boxes, branch.boxes, Double.MIN_VALUE);
             assertEquals(count, branch.count());
         } else if (node instanceof Block block) {
-            assertTrue(block.size == 1 || block.rowBytes() <= Block.MAX_BYTES);
+            assertTrue(block.size == 1 || block.data.length <= Block.MAX_BYTES);
             long repeats = 0;
             for (int row = 1; row < block.size; row++) {
                 repeats |= block.lat(row) == block.lat(row - 1) && block.lon(row) == block.lon(row - 1) ? 1L << row : 0;

@@ -59,6 +59,8 @@ final class IndexBenchmark {
         time("distance to it", CALLS, at(1000, circle -> circle.minDistanceMeters(neighbour(circle)) < 1000 ? 1 : 0));
         for (double meters : new double[] {51, 171, 543, 1760}) {
             time("radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search(0, "main")));
+            QueryRequest.Builder bare = QueryRequest.newBuilder().addLayers("main").setWithoutValues(true);
+            time("no values, radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search(bare)));
         }
         time("nearest 20 in 1 km", CALLS, at(1000, search(20, "main")));
         time("nearest 20 in 40 km", CALLS, at(40_000, search(20, "main")));
@@ -154,12 +156,13 @@ final class IndexBenchmark {
         long of(Circle circle);
     }
 
-    /** Reads every page. */
     private Measured search(int limit, String... layers) {
-        QueryRequest request = QueryRequest.newBuilder()
-                .addAllLayers(List.of(layers))
-                .setLimit(limit)
-                .build();
+        return search(QueryRequest.newBuilder().addAllLayers(List.of(layers)).setLimit(limit));
+    }
+
+    /** Reads every page. */
+    private Measured search(QueryRequest.Builder wanted) {
+        QueryRequest request = wanted.build();
         return circle -> {
             long rows = 0;
             for (Ground rest = ground; ; ) {

@@ -245,20 +245,25 @@ class SearcherTest {
         assertThat(reply.getLayersList()).extracting(LayerRows::getLayer).doesNotHaveDuplicates();
         for (LayerRows layer : reply.getLayersList()) {
             byte[] rows = layer.getRows().toByteArray();
-            int at = 0;
-            for (int i = 0; i < layer.getCount(); i++) {
+            int idAt = Rows.HEADER_BYTES * layer.getCount();
+            int valueAt = rows.length - layer.getValueBytes();
+            for (int at = 0; at < Rows.HEADER_BYTES * layer.getCount(); at += Rows.HEADER_BYTES) {
                 Item item = Item.of(
                         layer.getLayer(),
-                        new String(rows, at + Rows.HEADER_BYTES, Rows.idBytes(rows, at), UTF_8),
+                        new String(rows, idAt, Rows.idBytes(rows, at), UTF_8),
                         Rows.lat(rows, at),
                         Rows.lon(rows, at),
                         Rows.version(rows, at),
                         Rows.valueBytes(rows, at));
-                assertArrayEquals(item.row(), Arrays.copyOfRange(rows, at, at + Rows.size(rows, at)));
+                byte[] value = new byte[item.valueBytes()];
+                Arrays.fill(value, (byte) item.version());
+                assertArrayEquals(value, Arrays.copyOfRange(rows, valueAt, valueAt + value.length));
                 items.add(item);
-                at += Rows.size(rows, at);
+                idAt += Rows.idBytes(rows, at);
+                valueAt += value.length;
             }
-            assertEquals(rows.length, at);
+            assertEquals(rows.length - layer.getValueBytes(), idAt);
+            assertEquals(rows.length, valueAt);
         }
         return items;
     }

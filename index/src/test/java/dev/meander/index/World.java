@@ -26,6 +26,7 @@ final class World {
     private final int layers;
     private final double pileShare;
     private final int largestValue;
+    private final String idPrefix;
     private long version;
 
     World(long seed) {
@@ -35,6 +36,7 @@ final class World {
         layers = new int[] {1, 1, 2, 4, 300}[random.nextInt(5)];
         pileShare = new double[] {0, 0.3, 0.97}[random.nextInt(3)];
         largestValue = new int[] {1, 200, 200, 40_000}[random.nextInt(4)];
+        idPrefix = "i".repeat(new int[] {0, 2, 2, 36, 500}[(int) (seed % 5)]);
         venues.add(spot);
         for (int i = random.nextInt(3) * random.nextInt(20); i > 0; i--) {
             venues.add(position());
@@ -68,16 +70,13 @@ final class World {
 
     void churn(int steps, double removeShare) {
         for (int i = 0; i < steps; i++) {
-            if (i % 100 == 0) {
-                ranges.byStart.values().forEach(GroundIndex::tick);
-            }
             Position at = position();
             if (written.isEmpty()) {
                 put(layer(), "first", at, 0);
             } else if (random.nextDouble() < removeShare) {
                 remove(someItem());
             } else if (random.nextInt(4) > 0) {
-                put(layer(), "id" + version, at, valueBytes());
+                put(layer(), idPrefix + version, at, valueBytes());
             } else {
                 // A new value, a nudge within the cell, or a second copy such as a move leaves for a while.
                 Item old = someItem();

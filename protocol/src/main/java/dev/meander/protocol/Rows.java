@@ -5,11 +5,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The layout of an item in a server's memory and in a reply, so that answering is copying. Little-endian: latitude
- * (8 bytes), longitude (8), version (8), lengths (4: the id's in the low 10 bits, the value's above), id, value.
+ * The layout of an item. Its header is, little-endian: latitude (8 bytes), longitude (8), version (8), lengths (4: the
+ * id's in the low 10 bits, the value's above). A stored row is the header, the id and the value. A reply has all its
+ * headers, then all its ids, then all its values, as a server's memory does, so that answering is copying.
  */
 public final class Rows {
     public static final int HEADER_BYTES = 28;
+    public static final int LENGTHS_AT = 24;
 
     private static final int ID_BITS = 10;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -22,20 +24,11 @@ public final class Rows {
         LONG.set(rows, at, Double.doubleToRawLongBits(lat));
         LONG.set(rows, at + 8, Double.doubleToRawLongBits(lon));
         LONG.set(rows, at + 16, version);
-        INT.set(rows, at + 24, valueBytes << ID_BITS | idBytes);
+        putLengths(rows, at, idBytes, valueBytes);
     }
 
-    /** Returns the size of the copy. */
-    public static int copyWithoutValue(byte[] rows, int at, byte[] into, int to) {
-        int idBytes = idBytes(rows, at);
-        int last = HEADER_BYTES + idBytes - Long.BYTES;
-        // Word by word, since a call of arraycopy costs more than these few bytes do. The last word may overlap.
-        for (int i = 0; i < last; i += Long.BYTES) {
-            LONG.set(into, to + i, (long) LONG.get(rows, at + i));
-        }
-        LONG.set(into, to + last, (long) LONG.get(rows, at + last));
-        INT.set(into, to + 24, idBytes);
-        return HEADER_BYTES + idBytes;
+    public static void putLengths(byte[] rows, int at, int idBytes, int valueBytes) {
+        INT.set(rows, at + LENGTHS_AT, valueBytes << ID_BITS | idBytes);
     }
 
     public static double lat(byte[] rows, int at) {
@@ -51,14 +44,10 @@ public final class Rows {
     }
 
     public static int idBytes(byte[] rows, int at) {
-        return (int) INT.get(rows, at + 24) & ((1 << ID_BITS) - 1);
+        return (int) INT.get(rows, at + LENGTHS_AT) & ((1 << ID_BITS) - 1);
     }
 
     public static int valueBytes(byte[] rows, int at) {
-        return (int) INT.get(rows, at + 24) >>> ID_BITS;
-    }
-
-    public static int size(byte[] rows, int at) {
-        return HEADER_BYTES + idBytes(rows, at) + valueBytes(rows, at);
+        return (int) INT.get(rows, at + LENGTHS_AT) >>> ID_BITS;
     }
 }

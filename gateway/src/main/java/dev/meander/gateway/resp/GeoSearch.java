@@ -142,7 +142,7 @@ final class GeoSearch {
             Point point = Point.snapped(row.lat(), row.lon());
             double meters = centre.metersTo(point);
             if (query.contains(centre, point, meters)) {
-                byte[] id = Arrays.copyOfRange(row.bytes(), row.idOffset(), row.valueOffset());
+                byte[] id = Arrays.copyOfRange(row.bytes(), row.idOffset(), row.idOffset() + row.idLength());
                 matches.add(new Match(id, point, meters));
             }
             idBytes += row.idLength();

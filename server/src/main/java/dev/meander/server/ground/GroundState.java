@@ -153,13 +153,6 @@ public final class GroundState implements RangeState {
         notes.save(changes);
     }
 
-    @Override
-    public void tidy(Changes changes) {
-        if (index != null) {
-            index.tick();
-        }
-    }
-
     private void recount() {
         items = index().count();
         bytes = index().bytes();
