@@ -5,6 +5,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LayoutRequest;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Describes a bulk import to the cluster. */
 final class Layout {
@@ -19,13 +20,15 @@ final class Layout {
         LayoutRequest.Builder request =
                 LayoutRequest.newBuilder().setItems(items).setBytes(bytes);
         int count = Math.min(MAX_SAMPLE, sample.size());
+        LongStream.Builder cells = LongStream.builder();
         for (int i = 0; i < count; i++) {
             Write write = sample.get((int) ((long) i * sample.size() / count));
             if (!write.delete) {
-                Key key = write.name.groundKey(Geo.cell(write.lat, write.lon));
-                request.addSample(Wire.of(key));
+                cells.add(Geo.cell(write.lat, write.lon));
             }
         }
+        // Sorting here spares the server's event loop.
+        cells.build().sorted().forEach(cell -> request.addSample(Wire.of(new Key(cell, 0))));
         return request.build();
     }
 }

@@ -1,5 +1,6 @@
 package dev.meander.placement;
 
+import dev.meander.protocol.RangeKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,52 +10,82 @@ import java.util.List;
  * draw a whole map.
  */
 final class Chain {
+    /** How many pieces leave one server at a time when a long chain is dealt out. */
+    static final int WAYS = 16;
+
     private static final double NEARLY_EMPTY = 0.1;
     /** In mean servers. What the chain leaves is below this, so it is laid once. */
     private static final double LOPSIDED = 0.6;
+    /** Among a thousand servers one is always silent. Its stretch goes to the next until it is back. */
+    private static final double MOST_ABSENT = 0.05;
 
     private final Sites sites;
     private final Territories territories;
+    private final RangeKind kind;
     private final List<List<Site>> lanes = new ArrayList<>();
     private double passed;
 
-    Chain(Sites sites, Territories territories) {
+    Chain(Sites sites, Territories territories, RangeKind kind) {
         this.sites = sites;
         this.territories = territories;
+        this.kind = kind;
+        List<Site> staying = sites.staying;
+        List<List<Site>> zones = Sites.byZone(staying);
+        for (int lane = 0; lane < Policy.COPIES; lane++) {
+            lanes.add(
+                    zones.size() == Policy.COPIES
+                            ? zones.get(lane)
+                            : staying.subList(
+                                    lane * staying.size() / Policy.COPIES,
+                                    (lane + 1) * staying.size() / Policy.COPIES));
+        }
     }
 
-    /** The pieces to {@link #place}: all of them, or none. {@code expected} is in full ranges. */
-    List<Piece> piecesToPlace(double expected) {
-        List<Site> accepting =
-                sites.acceptingByZone.stream().flatMap(List::stream).toList();
+    /** Whether it has so many servers that three could not send them all their ranges in peace. */
+    boolean isLong() {
+        return sites.staying.size() > 2 * WAYS;
+    }
+
+    /** Whether pieces that are still to be cut should be placed first. The very first is cut where it is. */
+    boolean canDeal() {
+        return isLong() && territories.pieces.size() > 1 && isPossible();
+    }
+
+    /** Whether the pieces, all cut, are too far from even for the balancer. */
+    boolean isNeeded() {
+        if (!isPossible()) {
+            return false;
+        }
         double largest = territories.pieces.stream()
                 .mapToDouble(piece -> piece.size)
                 .max()
                 .orElse(0);
-        double worst = accepting.stream().mapToDouble(territories::excess).max().orElse(0);
-        if (accepting.size() <= Policy.COPIES
-                || accepting.size() < sites.staying.size()
-                || territories.stored() > Math.max(1, NEARLY_EMPTY * expected)
-                || worst < LOPSIDED + largest / territories.unit()) {
-            return List.of();
-        }
-        for (int lane = 0; lane < Policy.COPIES; lane++) {
-            lanes.add(
-                    sites.acceptingByZone.size() == Policy.COPIES
-                            ? sites.acceptingByZone.get(lane)
-                            : accepting.subList(
-                                    lane * accepting.size() / Policy.COPIES,
-                                    (lane + 1) * accepting.size() / Policy.COPIES));
-        }
-        return territories.pieces;
+        double worst =
+                sites.staying.stream().mapToDouble(territories::excess).max().orElse(0);
+        return worst >= LOPSIDED + largest / territories.unit();
     }
 
+    private boolean isPossible() {
+        double expected = kind == RangeKind.GROUND ? territories.total() : 0;
+        return sites.staying.size() > Policy.COPIES
+                && territories.total() > 0
+                && territories.stored() <= Math.max(1, NEARLY_EMPTY * expected)
+                && lanes.stream()
+                        .allMatch(lane ->
+                                lane.stream().filter(site -> !site.accepts()).count() <= MOST_ABSENT * lane.size());
+    }
+
+    /** Takes every piece, in key order. */
     void place(Piece piece) {
         double along = (passed + piece.size / 2) / territories.total();
         passed += piece.size;
         List<Site> goal = new ArrayList<>();
         for (List<Site> lane : lanes) {
-            goal.add(lane.get((int) (along * lane.size() + (double) goal.size() / Policy.COPIES) % lane.size()));
+            int place = (int) (along * lane.size() + (double) goal.size() / Policy.COPIES);
+            while (!lane.get(place % lane.size()).accepts()) {
+                place++;
+            }
+            goal.add(lane.get(place % lane.size()));
         }
         territories.aim(piece, goal);
     }

@@ -3,6 +3,7 @@ package dev.meander.placement;
 import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Where the items of a bulk import will fall, and where to cut the ground for them. */
@@ -17,6 +18,8 @@ public final class Forecast {
     private final double fullnessPerCell;
     private final double homes;
     private final long[] cuts;
+    /** The share of the items that lies before the middle of each planned range. */
+    private final double[] middles;
 
     /** @param sample the cells of the ground keys of a uniform sample of the items; not empty */
     public Forecast(long[] sample, long items, long bytes, Policy policy) {
@@ -27,11 +30,17 @@ public final class Forecast {
         // A small sample cannot order more homes than it could order ground ranges.
         homes = Math.min(cells.length, policy.fullness(RangeKind.HOME, (double) items, 0) / MOST_FILL);
         cuts = chooseCuts();
+        middles = new double[cuts.length + 1];
+        for (int i = 0, start = 0; i < middles.length; i++) {
+            int end = i < cuts.length ? firstAtOrAfter(cells, cuts[i]) : cells.length;
+            middles[i] = (start + end) / 2.0 / cells.length;
+            start = end;
+        }
     }
 
     /** An import of a range or two splits as it goes sooner than a layout is made. */
-    public boolean isWorthPlanning() {
-        return fullnessPerCell * cells.length > 3;
+    public static boolean isWorthPlanning(long items, long bytes, Policy policy) {
+        return policy.fullness(RangeKind.GROUND, (double) items, (double) bytes) > 3;
     }
 
     /** In full ranges. */
@@ -54,14 +63,13 @@ public final class Forecast {
         return homes;
     }
 
-    /** The cuts strictly inside the span, of about {@code atMost} spread over all the ground. */
-    long[] cutsInside(Span span, int atMost) {
-        int stride = Math.max(1, Math.ceilDiv(cuts.length, atMost));
-        return LongStream.range(
+    /** Of the cuts that best divide all the ground into so many equal parts, those strictly inside the span. */
+    long[] cutsInside(Span span, int parts) {
+        return IntStream.range(
                         firstAtOrAfter(cuts, span.start().cell() + 1),
                         firstAtOrAfter(cuts, span.end().cell()))
-                .filter(index -> index % stride == stride - 1)
-                .map(index -> cuts[(int) index])
+                .filter(i -> (long) (middles[i] * parts) != (long) (middles[i + 1] * parts))
+                .mapToLong(i -> cuts[i])
                 .toArray();
     }
 

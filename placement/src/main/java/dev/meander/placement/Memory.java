@@ -2,9 +2,11 @@ package dev.meander.placement;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.RangeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -12,7 +14,7 @@ import java.util.TreeMap;
  * changes hands over many rounds. Losing this costs only a little planning.
  */
 public final class Memory {
-    public static final Memory NONE = new Memory(0, 0, 0, new TreeMap<>(), Adjacency.NONE);
+    public static final Memory NONE = new Memory(0, 0, 0, new TreeMap<>(), Adjacency.NONE, Set.of());
 
     /** Kept by span, so that the pieces of a split inherit it. */
     record Goal(Span span, List<Long> nodes) {}
@@ -23,10 +25,20 @@ public final class Memory {
     /** Identifies the servers that the goals were chosen among. */
     final long membership;
 
+    /** The kinds of range that are being dealt out, and whose last pieces have yet to be given goals. */
+    final Set<RangeKind> dealing;
+
     final Adjacency ground;
     private final NavigableMap<Key, Goal> goals;
 
-    Memory(int round, int quietRounds, long membership, NavigableMap<Key, Goal> goals, Adjacency ground) {
+    Memory(
+            int round,
+            int quietRounds,
+            long membership,
+            NavigableMap<Key, Goal> goals,
+            Adjacency ground,
+            Set<RangeKind> dealing) {
+        this.dealing = dealing;
         this.round = round;
         this.quietRounds = quietRounds;
         this.membership = membership;
@@ -36,7 +48,7 @@ public final class Memory {
 
     /** The same, but no longer settled until every server has had another turn. */
     public Memory roused() {
-        return new Memory(round, 0, membership, goals, ground);
+        return new Memory(round, 0, membership, goals, ground, dealing);
     }
 
     /** Empty for ground that is not headed anywhere. */

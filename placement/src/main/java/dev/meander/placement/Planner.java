@@ -6,8 +6,10 @@ import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.protocol.RangeKind;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -41,19 +43,22 @@ public final class Planner {
     private final Orders orders = new Orders();
     private final Steps steps;
     private final NavigableMap<Key, Memory.Goal> goals = new TreeMap<>();
+    private final Set<RangeKind> dealing = EnumSet.noneOf(RangeKind.class);
     private Adjacency groundLinks;
+    private boolean tiled = true;
     private boolean changing;
 
     public Planner(ClusterState state, Policy policy, Memory memory) {
         this.state = state;
         this.policy = policy;
         this.memory = memory;
-        sites = new Sites(state.servers(), policy);
+        sites = new Sites(state, policy);
         sameServers = sites.membership() == memory.membership;
         ground = new Territories(sites, LEAST_GROUND_UNIT);
         homes = new Territories(sites, LEAST_HOME_UNIT);
         control = new Territories(sites, 1);
         groundLinks = memory.ground;
+        dealing.addAll(memory.dealing);
         steps = new Steps(0.03 * state.ranges().size());
 
         steps.each(state::ranges, 1.5, this::take);
@@ -93,11 +98,14 @@ public final class Planner {
         return new Plan(
                 orders.given,
                 quietRounds > Balancer.roundsPerSweep(sites.staying.size()),
-                new Memory(memory.round + 1, quietRounds, sites.membership(), goals, groundLinks));
+                new Memory(memory.round + 1, quietRounds, sites.membership(), goals, groundLinks, dealing));
     }
 
     private void take(RangeState range) {
         Piece piece = new Piece(range, sites, policy);
+        tiled &= piece.span
+                .start()
+                .equals(pieces.isEmpty() ? Key.FIRST : pieces.getLast().span.end());
         pieces.add(piece);
         sites.recentWork +=
                 Policy.COPIES * Math.max(range.lasting().work(), range.usual().work());
@@ -139,24 +147,42 @@ public final class Planner {
         });
     }
 
-    /** Cuts the ranges of one kind and sets their goals. Placing waits until the coarse cuts are made. */
+    /**
+     * Cuts the ranges of one kind and sets their goals. A small cluster makes all the coarse cuts and then places the
+     * pieces. A large one deals them out as a tree: a piece goes to its place on the chain before it is cut further.
+     */
     private void arrange(Territories territories, RangeKind kind) {
         Supplier<Splits> splits =
                 Suppliers.memoize(() -> new Splits(sites.staying.size(), homes.pieces, state.forecast()));
         List<Piece> uncut = new ArrayList<>();
         steps.each(() -> territories.pieces, 0.3, piece -> {
-            if (split(piece, splits.get().coarse(piece))) {
+            if (splits.get().coarse(piece).length > 0) {
                 uncut.add(piece);
             }
         });
-        Supplier<List<Piece>> whenCut =
-                () -> uncut.isEmpty() || territories.stored() > 1 ? territories.pieces : List.of();
-
-        Chain chain = new Chain(sites, territories);
-        Supplier<List<Piece>> chained = Suppliers.memoize(() ->
-                uncut.isEmpty() ? chain.piecesToPlace(kind == RangeKind.GROUND ? territories.total() : 0) : List.of());
+        Chain chain = new Chain(sites, territories, kind);
+        Supplier<Boolean> dealt =
+                Suppliers.memoize(() -> (!uncut.isEmpty() || dealing.contains(kind)) && chain.canDeal());
+        Supplier<List<Piece>> chained = Suppliers.memoize(() -> {
+            boolean laid = tiled && (dealt.get() ? state.steady() : uncut.isEmpty() && chain.isNeeded());
+            if (dealt.get() && !(laid && uncut.isEmpty())) {
+                dealing.add(kind);
+            } else {
+                dealing.remove(kind);
+            }
+            return laid ? territories.pieces : List.of();
+        });
         steps.each(chained, 1, chain::place);
         steps.eachCosting(chained, new Repair(sites, policy, territories)::mend);
+        steps.each(() -> uncut, 5, piece -> {
+            changing = true;
+            if (!dealt.get() || (!chained.get().isEmpty() && piece.arrived())) {
+                split(piece, splits.get().coarse(piece), chain.isLong() ? Chain.WAYS : Splits.MAX_WAYS);
+            }
+        });
+        Supplier<List<Piece>> whenCut = () -> !dealing.contains(kind) && (uncut.isEmpty() || territories.stored() > 1)
+                ? territories.pieces
+                : List.of();
         if (kind == RangeKind.GROUND) {
             Merges merges = new Merges(sites, ground, policy, orders);
             steps.each(whenCut, 0.05, merges::note);
@@ -164,17 +190,22 @@ public final class Planner {
             steps.once(merges::finish);
         }
         balance(territories, kind, whenCut);
-        steps.each(() -> uncut.isEmpty() && state.forecast() != null ? territories.pieces : List.of(), 0.5, piece -> {
-            if (piece.arrived()) {
-                split(piece, splits.get().fine(piece));
-            }
-        });
+        steps.each(
+                () -> uncut.isEmpty() && !dealing.contains(kind) && state.forecast() != null
+                        ? territories.pieces
+                        : List.of(),
+                0.5,
+                piece -> {
+                    if (piece.arrived()) {
+                        split(piece, splits.get().fine(piece), Splits.MAX_WAYS);
+                    }
+                });
     }
 
-    /** Whether the piece needs a split, which is ordered if it can take one now. */
-    private boolean split(Piece piece, long[] cuts) {
+    /** Orders the split if the piece can take one now. */
+    private void split(Piece piece, long[] cuts, int maxWays) {
         if (cuts.length == 0) {
-            return false;
+            return;
         }
         changing = true;
         // Replicas are added first: once for the range, rather than once for each of its pieces.
@@ -183,9 +214,8 @@ public final class Planner {
                 && replicated
                 && state.steady()
                 && piece.now.stream().allMatch(site -> site.stays() || piece.goal.contains(site))) {
-            orders.add(piece, Splits.order(piece, cuts));
+            orders.add(piece, Splits.order(piece, cuts, maxWays));
         }
-        return true;
     }
 
     private void balance(Territories territories, RangeKind kind, Supplier<List<Piece>> toBalance) {

@@ -22,11 +22,11 @@ final class Repair {
 
     /** Returns the estimated cost in microseconds. */
     double mend(Piece piece) {
-        if (isSound(piece.goal)) {
+        if (isSound(piece)) {
             return 0.1;
         }
         for (Site site : List.copyOf(piece.goal)) {
-            if (!site.stays()) {
+            if (!site.keeps(piece.kind)) {
                 replace(piece, site);
             }
         }
@@ -44,11 +44,12 @@ final class Repair {
         return 1 + accepting * 0.03;
     }
 
-    private boolean isSound(List<Site> group) {
+    private boolean isSound(Piece piece) {
+        List<Site> group = piece.goal;
         int crowding = 0;
         for (int i = 0; i < group.size(); i++) {
             Site site = group.get(i);
-            if (!site.stays()) {
+            if (!site.keeps(piece.kind)) {
                 return false;
             }
             crowding += site.zoneMates(group, site);
@@ -86,7 +87,7 @@ final class Repair {
         Site worst = piece.goal.getFirst();
         double most = Double.NEGATIVE_INFINITY;
         for (Site site : piece.goal) {
-            double score = (site.stays() ? 0 : 100)
+            double score = (site.keeps(piece.kind) ? 0 : 100)
                     + 10 * site.zoneMates(piece.goal, site)
                     + (piece.now.contains(site) ? 0 : 2)
                     + (site.id == piece.state.leader() ? 0 : 1);

@@ -1,5 +1,6 @@
 package dev.meander.placement;
 
+import dev.meander.protocol.RangeKind;
 import java.util.List;
 
 /** A server during one round of planning. */
@@ -20,6 +21,8 @@ final class Site {
     final int zone;
 
     final Standing standing;
+    /** It is kept for the control range alone. */
+    final boolean reserved;
     /** Its fair part of one copy of everything. All shares add up to the number of copies. */
     double share;
     /** Microseconds a second, on the replicas that it is meant to hold. */
@@ -27,7 +30,8 @@ final class Site {
     /** The same for ranges in a surge, which are kept apart so that a surge moves them and not the cold ground. */
     double surgeWork;
 
-    Site(int index, long id, int zone, Standing standing) {
+    Site(int index, long id, int zone, Standing standing, boolean reserved) {
+        this.reserved = reserved;
         this.index = index;
         this.id = id;
         this.zone = zone;
@@ -35,11 +39,16 @@ final class Site {
     }
 
     boolean accepts() {
-        return standing == Standing.UP;
+        return standing == Standing.UP && !reserved;
     }
 
+    /** Whether it goes on holding ground and homes. */
     boolean stays() {
-        return standing != Standing.DRAINING && standing != Standing.LOST;
+        return keeps(RangeKind.GROUND);
+    }
+
+    boolean keeps(RangeKind kind) {
+        return standing != Standing.DRAINING && standing != Standing.LOST && (!reserved || kind == RangeKind.CONTROL);
     }
 
     boolean silent() {

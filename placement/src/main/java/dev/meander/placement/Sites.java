@@ -1,7 +1,10 @@
 package dev.meander.placement;
 
+import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Site.Standing;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,12 +12,19 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The servers of one round: what each may be used for, and its fair share. */
 final class Sites {
+    /** From this size on, reports and planning are a job of their own, and three servers are a small price. */
+    private static final int LEAST_TO_RESERVE = 128;
+    /** A smaller zone needs all its servers for its copy. */
+    private static final int LEAST_ZONE_TO_RESERVE = 16;
+
     /** Ordered by zone and name. */
     final List<Site> all = new ArrayList<>();
-    /** Those that neither drain nor are lost. */
+    /** Those that neither drain, nor are lost, nor are reserved. */
     final List<Site> staying;
     /** Those that take new replicas, zone by zone. */
     final List<List<Site>> acceptingByZone;
@@ -26,7 +36,9 @@ final class Sites {
     private final Site stranger;
     private final double busyMicros;
 
-    Sites(List<ServerState> servers, Policy policy) {
+    Sites(ClusterState cluster, Policy policy) {
+        List<ServerState> servers = cluster.servers();
+        Set<Long> planners = listed(servers) < LEAST_TO_RESERVE ? Set.of() : controlVoters(cluster.ranges());
         busyMicros = policy.busyMicros();
         Map<String, List<ServerState>> zones = new LinkedHashMap<>();
         servers.stream()
@@ -38,14 +50,18 @@ final class Sites {
         int zone = 0;
         for (List<ServerState> members : zones.values()) {
             long patience = isOut(members) ? policy.zoneRepairMillis() : policy.repairMillis();
+            boolean canSpare =
+                    members.getFirst().server().getZone().isEmpty() || listed(members) >= LEAST_ZONE_TO_RESERVE;
             for (ServerState state : members) {
-                Site site = new Site(all.size(), state.server().getId(), zone, standing(state, patience));
+                long id = state.server().getId();
+                Site site =
+                        new Site(all.size(), id, zone, standing(state, patience), canSpare && planners.contains(id));
                 all.add(site);
                 byId.put(site.id, site);
             }
             zone++;
         }
-        stranger = new Site(all.size(), 0, zone, Standing.AWAY);
+        stranger = new Site(all.size(), 0, zone, Standing.AWAY, false);
         staying = all.stream().filter(Site::stays).toList();
         acceptingByZone = byZone(all.stream().filter(Site::accepts).toList());
         all.add(stranger);
@@ -65,6 +81,21 @@ final class Sites {
     /** Changes when a server comes, goes or comes back from the dead. */
     long membership() {
         return staying.stream().mapToLong(site -> site.id).reduce(1, (hash, id) -> hash * 31 + id);
+    }
+
+    private static long listed(List<ServerState> servers) {
+        return servers.stream()
+                .filter(state -> state.server().getState() == Server.State.ACTIVE)
+                .count();
+    }
+
+    private static Set<Long> controlVoters(List<RangeState> ranges) {
+        if (ranges.isEmpty() || RangeKind.of(ranges.getLast().range()) != RangeKind.CONTROL) {
+            return Set.of();
+        }
+        return ranges.getLast().range().getMembers().getVotersList().stream()
+                .map(Ids::nodeOf)
+                .collect(Collectors.toSet());
     }
 
     private static String zoneOf(Server server) {
@@ -93,7 +124,7 @@ final class Sites {
         return state.hasRoom() ? Standing.UP : Standing.FULL;
     }
 
-    private static List<List<Site>> byZone(List<Site> sites) {
+    static List<List<Site>> byZone(List<Site> sites) {
         Map<Integer, List<Site>> zones = new LinkedHashMap<>();
         sites.forEach(site ->
                 zones.computeIfAbsent(site.zone, zone -> new ArrayList<>()).add(site));

@@ -18,14 +18,15 @@ final class Splits {
     /** The work of one piece of a surge, in mean servers. */
     static final double SURGE_PART = 0.2;
 
-    private static final int MAX_KEYS = 31;
-    /** Every coarse piece starts on the same three servers and must move three times, so there are few. */
-    private static final int LEAST_COARSE_CUTS = 128;
+    static final int MAX_WAYS = 32;
+    /** Enough for the balancer to bend a small cluster's borders before anything moves. */
+    private static final int LEAST_COARSE_PARTS = 128;
 
     /** Homes that a split by size left slightly wider than planned are not worth another. */
     private static final double WIDTH_SLACK = 0.1;
 
     private static final double UNEVEN_LEADERS = 1.35;
+    private static final double FEW_SERVERS = 0.03;
 
     private final int servers;
     private final double widestHome;
@@ -38,8 +39,13 @@ final class Splits {
         widestHome = homes.stream().mapToDouble(home -> width(home.span)).max().orElse(0);
         // With 13 homes for 12 servers, one server leads twice the writes of any other.
         double mostLed = Math.ceilDiv(homes.size(), this.servers) * widestHome * this.servers;
-        unevenHomes =
-                homes.size() < 3 * this.servers && mostLed > UNEVEN_LEADERS && parts(widestHome, this.servers) == 1;
+        // Halving every home of a large cluster is too dear a way to spare a few of its servers.
+        int surplus = homes.size() % this.servers;
+        boolean few = surplus > 0 && surplus < FEW_SERVERS * this.servers;
+        unevenHomes = !few
+                && homes.size() < 3 * this.servers
+                && mostLed > UNEVEN_LEADERS
+                && parts(widestHome, this.servers) == 1;
     }
 
     /** A range that is not hot by its own measure may still be too large a part of a server's work to be placed. */
@@ -60,7 +66,8 @@ final class Splits {
             double width = width(piece.span);
             return evenly(piece.span, unevenHomes && width > 0.75 * widestHome ? 2 : parts(width, servers));
         }
-        return forecastCuts(piece, Math.max(LEAST_COARSE_CUTS, 2 * servers));
+        // A multiple of the servers, so that the borders of the chain are among them.
+        return forecastCuts(piece, Math.ceilDiv(LEAST_COARSE_PARTS, servers) * servers);
     }
 
     long[] fine(Piece piece) {
@@ -70,12 +77,12 @@ final class Splits {
         return forecastCuts(piece, Integer.MAX_VALUE);
     }
 
-    private long[] forecastCuts(Piece piece, int atMost) {
+    private long[] forecastCuts(Piece piece, int parts) {
         if (forecast == null || piece.kind != RangeKind.GROUND) {
             return new long[0];
         }
         double expected = forecast.size(piece.span);
-        return expected > 0.9 && piece.stored < expected / 2 ? forecast.cutsInside(piece.span, atMost) : new long[0];
+        return expected > 0.9 && piece.stored < expected / 2 ? forecast.cutsInside(piece.span, parts) : new long[0];
     }
 
     private static int parts(double width, double homes) {
@@ -89,10 +96,10 @@ final class Splits {
                 .toArray();
     }
 
-    /** With more cuts than one split makes, an even choice of them. */
-    static Order.Builder order(Piece piece, long[] cuts) {
+    /** With more cuts than it may make, an even choice of them. */
+    static Order.Builder order(Piece piece, long[] cuts, int maxWays) {
         Order.Split.Builder split = Order.Split.newBuilder();
-        int stride = Math.ceilDiv(cuts.length + 1, MAX_KEYS + 1);
+        int stride = Math.ceilDiv(cuts.length + 1, maxWays);
         for (int i = stride - 1; i < cuts.length; i += stride) {
             split.addKeys(Wire.of(new Key(cuts[i], 0)));
         }

@@ -259,6 +259,53 @@ class PlannerTest {
     }
 
     @Test
+    void aLargeLayoutCrowdsNoServerAndDoesNotWaitForASilentOne() {
+        ModelCluster cluster = started(POLICY, "abc".repeat(70));
+        silence(cluster, 5000, 100);
+        long items = 10 * ITEMS;
+        cluster.setForecast(new Forecast(CELLS, items, 0, POLICY));
+        double most = 0;
+        for (int round = 0; round < 40; round++) {
+            cluster.round();
+            most = Math.max(
+                    most, Collections.max(sums(cluster, Span.GROUND, range -> 1).values()));
+        }
+        int ranges = cluster.ranges(Span.GROUND).size();
+        assertThat(ranges).isGreaterThan((int) (items / POLICY.maxItems()));
+        assertThat(most).isLessThan(2.0 * Policy.COPIES * ranges / 210);
+
+        silence(cluster, 0, 100);
+        cluster.settle(ROUNDS);
+        cluster.setItems(items);
+        assertThat(peak(items(cluster), 210)).isLessThan(1.2);
+    }
+
+    @Test
+    void theControlRangeOfALargeClusterKeepsItsServersToItself() {
+        ModelCluster cluster = grown("abc".repeat(44));
+        Range control = cluster.ranges(Span.CONTROL).getFirst();
+        for (int failures = 0; failures < 2; failures++) {
+            assertThat(control.nodes())
+                    .hasSize(3)
+                    .allMatch(node -> sums(cluster, Span.ALL, range -> 1).get(node) == 1);
+            assertThat(zonesOf("abc".repeat(44), control)).isEqualTo(3);
+            long dead = control.leader();
+            silence(cluster, 31_000, dead);
+            cluster.settle(ROUNDS);
+            assertThat(holders(cluster)).doesNotContain(dead);
+        }
+    }
+
+    @Test
+    void losingOneServerOfManyDoesNotSplitEveryHome() {
+        ModelCluster cluster = started(POLICY, "abc".repeat(20));
+        int homes = cluster.ranges(Span.HOMES).size();
+        silence(cluster, 31_000, 10);
+        cluster.settle(ROUNDS);
+        assertThat(cluster.ranges(Span.HOMES)).hasSize(homes);
+    }
+
+    @Test
     void aPileInTheSampleGetsARangeThatEndsAfterIt() {
         long[] sample = Arrays.copyOf(CELLS, 2 * CELLS.length);
         Arrays.fill(sample, CELLS.length, sample.length, CELLS[100]);

@@ -38,6 +38,7 @@ public final class ClusterMap {
     private final TreeMap<Long, Object> changes = new TreeMap<>();
 
     private long position;
+    private int serverCount;
 
     /** {@code feed} is random: it tells this map's positions from any other's. */
     public ClusterMap(long feed) {
@@ -70,12 +71,19 @@ public final class ClusterMap {
         return servers.values().stream().map(Listed::server).toList();
     }
 
+    /** Without those that are gone. */
+    public int serverCount() {
+        return serverCount;
+    }
+
     public void learn(Server server) {
         Listed old = servers.get(server.getId());
         if (old == null || old.server.getRevision() < server.getRevision()) {
             if (old != null) {
                 changes.remove(old.position);
+                serverCount -= old.server.getState() == Server.State.GONE ? 0 : 1;
             }
+            serverCount += server.getState() == Server.State.GONE ? 0 : 1;
             servers.put(server.getId(), new Listed(server, ++position));
             changes.put(position, server);
         }

@@ -12,11 +12,13 @@ import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Command;
+import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Order;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Gives membership and placement their view of the node. */
 final class NodeHost implements Host {
@@ -120,15 +122,26 @@ final class NodeHost implements Host {
 
     @Override
     public Collection<Server> roster() {
-        Replica control = replicas.owning(Key.CONTROL);
-        return control == null ? List.of() : ((ControlState) control.state()).roster();
+        return controlState().map(ControlState::roster).orElse(List.of());
     }
 
     @Override
-    public void enroll(Server server) {
-        controlLeader()
-                .ifPresent(leader ->
-                        leader.propose(Command.newBuilder().setEnroll(server).build(), result -> {}, () -> {}));
+    public ExpectedImport expectedImport() {
+        return controlState().map(ControlState::expected).orElse(ExpectedImport.getDefaultInstance());
+    }
+
+    @Override
+    public void propose(Command.Builder command, Consumer<Boolean> applied) {
+        Runnable lost = () -> applied.accept(false);
+        if (!controlLeader()
+                .map(leader -> leader.propose(command.build(), result -> applied.accept(true), lost))
+                .orElse(false)) {
+            lost.run();
+        }
+    }
+
+    private Optional<ControlState> controlState() {
+        return Optional.ofNullable(replicas.owning(Key.CONTROL)).map(control -> (ControlState) control.state());
     }
 
     private Optional<Leadership> controlLeader() {

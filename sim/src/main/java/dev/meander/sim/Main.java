@@ -11,6 +11,7 @@ public final class Main {
             usage: run FIRST COUNT               runs COUNT seeds on all cores, and prints failures and counts
                    replay SEED                   prints every message, call and fault of one seed
                    scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server
+                   layout SERVERS ITEMS          the same, while it is laid out for a bulk import
                    surge SEED SERVERS WRITES QUERIES
                                                  ramps a crowd of so many calls a second into slow, busy servers""";
 
@@ -27,6 +28,8 @@ public final class Main {
         } else if (command.matches("surge( \\d{1,6}){4}")) {
             int[] numbers = Stream.of(args).skip(1).mapToInt(Integer::parseInt).toArray();
             Surge.run(numbers[0], numbers[1], numbers[2], numbers[3], System.out);
+        } else if (command.matches("layout \\d{1,6} \\d{1,12}")) {
+            Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), System.out);
         } else {
             System.err.println(USAGE);
             System.exit(2);

@@ -23,6 +23,8 @@ final class Meter {
      * @param links the most that any server had open
      * @param leaderCpuSeconds spent by whichever server led the control range, on all of its work
      * @param leaderPeak the same for its worst second
+     * @param longestMillis the same for its longest task
+     * @param replicas the most that any server held
      */
     record Reading(
             String phase,
@@ -34,8 +36,10 @@ final class Meter {
             int links,
             double leaderCpuSeconds,
             double leaderPeak,
+            double longestMillis,
+            int replicas,
             double heapMegabytes) {
-        static final String HEADING = "%-20s %8s %7s %10s %10s %10s %10s %12s %12s %12s %10s"
+        static final String HEADING = "%-20s %8s %7s %10s %10s %10s %10s %12s %12s %12s %10s %12s %10s"
                 .formatted(
                         "phase",
                         "seconds",
@@ -47,11 +51,13 @@ final class Meter {
                         "leader CPU s",
                         "mean cores",
                         "peak cores",
+                        "longest ms",
+                        "replicas max",
                         "MB/server");
 
         @Override
         public String toString() {
-            return "%-20s %8.1f %7d %10.0f %10.0f %10.0f %10d %12.2f %12.3f %12.3f %10.1f"
+            return "%-20s %8.1f %7d %10.0f %10.0f %10.0f %10d %12.2f %12.3f %12.3f %10.1f %12d %10.1f"
                     .formatted(
                             phase,
                             seconds,
@@ -63,6 +69,8 @@ final class Meter {
                             leaderCpuSeconds,
                             leaderCpuSeconds / seconds,
                             leaderPeak,
+                            longestMillis,
+                            replicas,
                             heapMegabytes);
         }
     }
@@ -73,6 +81,8 @@ final class Meter {
     private final Map<Computer, Long> sentBefore = new HashMap<>();
     private final Map<Computer, Long> cpuBefore = new HashMap<>();
     private int links;
+    private int replicas;
+    private long longestNanos;
     private long leaderNanos;
     private long leaderPeakNanos;
     private boolean finished;
@@ -110,6 +120,8 @@ final class Meter {
                 links,
                 leaderNanos / 1e9,
                 leaderPeakNanos / 1e9,
+                longestNanos / 1e6,
+                replicas,
                 heap / 1e6 / sent.getCount());
     }
 
@@ -124,6 +136,7 @@ final class Meter {
         for (Machine machine : cluster.running()) {
             Computer computer = machine.computer;
             links = Math.max(links, computer.openLinks());
+            replicas = Math.max(replicas, machine.node().appliedIndexes().size());
             // Reading the processor's clock is dear, so only those that could lead by the next sample are timed.
             computer.meter(machine.host().map().routes(Span.CONTROL).stream()
                     .flatMap(route -> Wire.replicas(route.range().getMembers()).stream())
@@ -131,7 +144,9 @@ final class Meter {
                             Ids.nodeOf(replica) == machine.host().self().getId()));
             long spent = computer.cpuNanos() - cpuBefore.getOrDefault(computer, 0L);
             cpuBefore.put(computer, computer.cpuNanos());
+            long longest = computer.takeLongestNanos();
             if (machine.host().leadsControl()) {
+                longestNanos = Math.max(longestNanos, longest);
                 leaderNanos += spent;
                 leaderPeakNanos = Math.max(leaderPeakNanos, spent);
             }

@@ -4,10 +4,16 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.placement.Forecast;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.SimCluster;
@@ -20,9 +26,12 @@ import dev.meander.sim.world.World;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.StatusRequest;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +44,9 @@ final class Scale {
     private static final int ITEMS_PER_RANGE = 4;
     /** Each client holds the whole map, so only so many fit in one JVM at a time. */
     private static final int CLIENTS_AT_A_TIME = 100;
+
+    private static final int CITIES = 30;
+    private static final int SAMPLE = 200_000;
 
     private final World world = new World(1, null);
     private final SimCluster cluster;
@@ -58,12 +70,54 @@ final class Scale {
         return scale.readings;
     }
 
-    private void play(int servers, int ranges, int clients) {
+    /** The items are only announced. */
+    static List<Meter.Reading> layOut(int servers, long items, PrintStream out) {
+        Scale scale = new Scale(servers, out);
+        scale.layOut(scale.join(servers), items);
+        return scale.readings;
+    }
+
+    private SimClient join(int servers) {
         out.println(Meter.Reading.HEADING);
         cluster.startServers(servers);
         SimClient client = cluster.addClient(options -> options);
         phase("all join", () -> status(client).getSettled() && cluster.fullyReplicated());
+        return client;
+    }
 
+    private void layOut(SimClient client, long items) {
+        List<Town> cities = towns.subList(0, Math.min(CITIES, towns.size()));
+        List<Point> places = Stream.generate(() -> world.pick(cities).place())
+                .limit(Math.min(SAMPLE, items))
+                .toList();
+        List<Write> sample = places.stream()
+                .map(place -> Write.put("shops", "s", place.lat(), place.lon(), new byte[0]))
+                .toList();
+        long movesBefore = status(client).getMoves();
+        CompletableFuture<Boolean> taken = client.client.layOut(sample, items, 0);
+        phase("layout", () -> answer(taken) || answer(client.client.isLaidOut()));
+
+        long[] cells = places.stream().mapToLong(Point::cell).sorted().toArray();
+        Map<Long, Integer> held = new HashMap<>();
+        for (RangeDescriptor range : cluster.ranges(Span.GROUND)) {
+            int count = Forecast.count(cells, Wire.span(range));
+            range.getMembers().getVotersList().forEach(voter -> held.merge(Ids.nodeOf(voter), count, Integer::sum));
+        }
+        ClusterStatus status = status(client);
+        out.printf(
+                "%s after %d moves; the fullest server would hold %.2f times the mean%n",
+                status.getSettled() ? "settled" : "not settled",
+                status.getMoves() - movesBefore,
+                (double) Collections.max(held.values()) * cluster.machines.size() / SimCluster.REPLICAS / cells.length);
+    }
+
+    private boolean answer(CompletableFuture<Boolean> call) {
+        cluster.await("the control range", 60, call::isDone);
+        return call.join();
+    }
+
+    private void play(int servers, int ranges, int clients) {
+        SimClient client = join(servers);
         List<Edit> items = IntStream.range(0, ranges * ITEMS_PER_RANGE)
                 .mapToObj(i ->
                         Edit.put(new Name("shops", "s" + i), world.pick(towns).place()))

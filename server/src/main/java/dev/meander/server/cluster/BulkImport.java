@@ -2,7 +2,10 @@ package dev.meander.server.cluster;
 
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.Forecast;
+import dev.meander.placement.Policy;
 import dev.meander.protocol.RangeKind;
+import dev.meander.wire.ExpectedImport;
+import java.util.Arrays;
 import java.util.List;
 
 /** An import that has asked for a layout. It need not say when it ends, or dies: the count of items shows that. */
@@ -30,6 +33,12 @@ final class BulkImport {
         layoutEndNanos = nowNanos + LAYOUT_NANOS + servers * LAYOUT_NANOS_PER_SERVER;
         this.forecast = forecast;
         grewNanos = nowNanos;
+    }
+
+    static Forecast forecast(ExpectedImport expected, Policy policy) {
+        long[] cells = new long[expected.getCellsCount()];
+        Arrays.setAll(cells, expected::getCells);
+        return new Forecast(cells, expected.getItems(), expected.getBytes(), policy);
     }
 
     boolean hasWaitedEnough(long nowNanos) {

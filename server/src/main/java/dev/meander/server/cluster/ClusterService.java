@@ -69,7 +69,7 @@ public final class ClusterService {
             JoinRequest greeting = request.getJoin();
             reply.accept(answered(ControlReply.newBuilder().setJoin(membership.greeted(greeting))));
         } else if (request.getDirect()) {
-            reply.accept(answerHere(request));
+            answerHere(request, reply);
         } else {
             forward(request, reply);
         }
@@ -109,9 +109,13 @@ public final class ClusterService {
         });
     }
 
-    private Message answerHere(ControlRequest request) {
+    private void answerHere(ControlRequest request, Consumer<Message> reply) {
         Controller leading = controller();
-        return leading == null ? route.misrouted() : leading.answer(request);
+        if (leading == null) {
+            reply.accept(route.misrouted());
+        } else {
+            leading.answer(request, reply);
+        }
     }
 
     /** All that a controller knows is soft, so each spell of leadership starts with a new one. */

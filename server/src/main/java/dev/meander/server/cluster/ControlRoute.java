@@ -12,19 +12,19 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.Server;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Gets a request to the leader of the control range, wherever that is. */
 final class ControlRoute {
     private static final int ATTEMPTS = 3;
 
     private final Host host;
-    private final Function<ControlRequest, Message> answerHere;
+    private final BiConsumer<ControlRequest, Consumer<Message>> answerHere;
     private long hintedLeader;
     private long guess;
 
-    ControlRoute(Host host, Function<ControlRequest, Message> answerHere) {
+    ControlRoute(Host host, BiConsumer<ControlRequest, Consumer<Message>> answerHere) {
         this.host = host;
         this.answerHere = answerHere;
     }
@@ -63,7 +63,7 @@ final class ControlRoute {
 
     private void attempt(ControlRequest request, int left, Consumer<Message> onReply) {
         if (host.leadsControl()) {
-            onReply.accept(answerHere.apply(request));
+            answerHere.accept(request, onReply);
             return;
         }
         RangeHint hint = hint(host.map());

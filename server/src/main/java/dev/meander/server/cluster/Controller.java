@@ -10,11 +10,12 @@ import dev.meander.placement.Policy;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainReply;
 import dev.meander.wire.DrainRequest;
+import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Failure;
 import dev.meander.wire.JoinReply;
 import dev.meander.wire.LayoutReply;
@@ -24,10 +25,9 @@ import dev.meander.wire.OrderBatch;
 import dev.meander.wire.Report;
 import dev.meander.wire.ReportReply;
 import dev.meander.wire.Server;
-import dev.meander.wire.StatusRequest;
 import dev.meander.wire.WireKey;
-import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One spell as the leader of the control range. */
 final class Controller {
@@ -35,9 +35,6 @@ final class Controller {
     private static final int INTRODUCTIONS = 30;
 
     private static final int MAX_SAMPLE = 200_000;
-    /** A status costs about this much a range, fifty times over, so polling takes a small part of the loop. */
-    private static final long STATUS_REUSE_NANOS_PER_RANGE = 50_000;
-
     private static final long SWEEP_NANOS = 10 * Timing.SECOND;
 
     private final Host host;
@@ -46,8 +43,7 @@ final class Controller {
     private final Roster roster;
     private final Ledger ledger;
     private final Planning planning;
-    private ClusterStatus status = ClusterStatus.getDefaultInstance();
-    private long statusExpiresNanos;
+    private final Statuses statuses;
     private long sweepNanos;
 
     Controller(Host host, Consumer<OrderBatch> executeHere) {
@@ -57,6 +53,7 @@ final class Controller {
         roster = new Roster(host);
         ledger = new Ledger(host, policy);
         planning = new Planning(host, policy, roster, ledger, executeHere);
+        statuses = new Statuses(host, roster, ledger, planning::settled);
     }
 
     void tick() {
@@ -68,15 +65,17 @@ final class Controller {
         }
     }
 
-    Message answer(ControlRequest request) {
-        return switch (request.getBodyCase()) {
-            case JOIN -> join(request.getJoin().getServer());
-            case REPORT -> report(request.getReport());
-            case STATUS -> status(request.getStatus());
-            case DRAIN -> drain(request.getDrain());
-            case LAYOUT -> layout(request.getLayout());
-            case ORDERS, BODY_NOT_SET -> failed(Failure.Code.INVALID, "not a request that the control range knows");
-        };
+    /** Replies once, at once or later. */
+    void answer(ControlRequest request, Consumer<Message> reply) {
+        switch (request.getBodyCase()) {
+            case JOIN -> reply.accept(join(request.getJoin().getServer()));
+            case REPORT -> reply.accept(report(request.getReport()));
+            case STATUS -> statuses.answer(request.getStatus(), reply);
+            case DRAIN -> reply.accept(drain(request.getDrain()));
+            case LAYOUT -> layout(request.getLayout(), reply);
+            case ORDERS, BODY_NOT_SET ->
+                reply.accept(failed(Failure.Code.INVALID, "not a request that the control range knows"));
+        }
     }
 
     private Message join(Server server) {
@@ -109,6 +108,7 @@ final class Controller {
         ReportReply.Builder reply = ReportReply.newBuilder()
                 .setEpoch(epoch)
                 .setImporting(planning.importing())
+                .setMeanWork((float) roster.meanWork())
                 .setServersUp(Math.max(1, roster.up()));
         Server listed = roster.get(report.getServer().getId());
         if (listed != null) {
@@ -116,15 +116,6 @@ final class Controller {
         }
         ledger.record(report, planning.importing());
         return answered(ControlReply.newBuilder().setReport(reply));
-    }
-
-    private Message status(StatusRequest request) {
-        long now = host.loop().nanos();
-        if (now >= statusExpiresNanos) {
-            status = StatusReport.current(policy, roster.states(), ledger.view(), planning.settled());
-            statusExpiresNanos = now + status.getRangeCount() * STATUS_REUSE_NANOS_PER_RANGE;
-        }
-        return answered(ControlReply.newBuilder().setStatus(StatusReport.trim(status, request)));
     }
 
     private Message drain(DrainRequest request) {
@@ -174,24 +165,44 @@ final class Controller {
                 .ifPresent(state -> roster.propose(state.server().toBuilder().setState(Server.State.GONE)));
     }
 
-    private Message layout(LayoutRequest request) {
+    /** A new import is answered once it is in the log, so that the next leader knows of it. */
+    private void layout(LayoutRequest request, Consumer<Message> reply) {
+        Message refusal = refusal(request);
+        if (refusal != null) {
+            reply.accept(refusal);
+            return;
+        }
+        ExpectedImport.Builder expected =
+                ExpectedImport.newBuilder().setItems(request.getItems()).setBytes(request.getBytes());
+        request.getSampleList().stream().mapToLong(WireKey::getCell).sorted().forEach(expected::addCells);
+        if (expected.getCellsCount() == 0
+                || !Forecast.isWorthPlanning(request.getItems(), request.getBytes(), policy)) {
+            reply.accept(laidOut());
+            return;
+        }
+        host.propose(
+                Command.newBuilder()
+                        .setExpect(expected.setId(host.loop().random().nextLong(1, Long.MAX_VALUE))),
+                applied -> reply.accept(
+                        applied
+                                ? laidOut()
+                                : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader")));
+    }
+
+    private static @Nullable Message refusal(LayoutRequest request) {
         if (request.getSampleCount() > MAX_SAMPLE) {
             return failed(Failure.Code.TOO_LARGE, "a layout's sample holds at most " + MAX_SAMPLE + " keys");
         }
-        long[] cells =
-                request.getSampleList().stream().mapToLong(WireKey::getCell).toArray();
-        if (Arrays.stream(cells).anyMatch(cell -> !Span.GROUND.contains(new Key(cell, 0)))) {
+        if (request.getSampleList().stream().anyMatch(key -> !Span.GROUND.contains(new Key(key.getCell(), 0)))) {
             return failed(Failure.Code.INVALID, "a layout's sample holds only ground keys");
         }
         if (request.getItems() < 0 || request.getBytes() < 0) {
             return failed(Failure.Code.INVALID, "a layout's items and bytes are not negative");
         }
-        if (cells.length > 0) {
-            Forecast forecast = new Forecast(cells, request.getItems(), request.getBytes(), policy);
-            if (forecast.isWorthPlanning()) {
-                planning.expect(forecast);
-            }
-        }
+        return null;
+    }
+
+    private Message laidOut() {
         return answered(
                 ControlReply.newBuilder().setLayout(LayoutReply.newBuilder().setDone(planning.laidOut())));
     }

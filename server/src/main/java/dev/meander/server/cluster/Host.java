@@ -4,12 +4,15 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.wire.Command;
+import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The node, as membership and placement see it. */
 public interface Host {
@@ -57,6 +60,9 @@ public interface Host {
     /** The replicated list of servers; current only while this node leads the control range. */
     Collection<Server> roster();
 
-    /** Proposes a new or changed server, which shows in the roster and the map if it commits. */
-    void enroll(Server server);
+    /** Replicated like the roster. It has no cells while none is expected. */
+    ExpectedImport expectedImport();
+
+    /** Logs a command in the control range. {@code applied} is told false when this node will never know. */
+    void propose(Command.Builder command, Consumer<Boolean> applied);
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the control range's leader knows of each range beyond its descriptor. All of it comes from reports. */
@@ -25,7 +26,10 @@ final class Ledger {
 
     private static final long INDIVISIBLE_NANOS = 30 * Timing.SECOND;
     private static final double MOVE_MEMORY_NANOS = 120.0 * Timing.SECOND;
-    private static final long FIRST_REPORT_NANOS = 2 * Timing.SECOND;
+    /** Beyond the usual time between reports. */
+    private static final long FIRST_REPORT_NANOS = 1500 * Timing.MILLI;
+
+    private static final int RANGES_PER_SLICE = 1500;
     /** Balancing waits while more than one range in this many is too new to have reported its size. */
     private static final int RANGES_PER_UNKNOWN = 200;
 
@@ -116,33 +120,47 @@ final class Ledger {
         }
     }
 
-    View view() {
-        long now = host.loop().nanos();
-        List<RangeState> ranges = new ArrayList<>(entries.size());
+    /** Of the map as it is now, with loads that may be a moment newer. */
+    void view(Consumer<View> then) {
+        Survey survey = new Survey();
+        List<ClusterMap.Route> routes = new ArrayList<>(entries.size());
+        host.map().routes(Span.ALL).forEach(routes::add);
+        Slices.each(host.loop(), routes, RANGES_PER_SLICE, survey::add, () -> then.accept(survey.finish()));
+    }
+
+    private final class Survey {
+        final long startNanos = host.loop().nanos();
+        final long firstReportNanos = FIRST_REPORT_NANOS + Timing.report(host.map());
+        final List<RangeState> ranges = new ArrayList<>(entries.size());
         Key covered = Key.FIRST;
-        int unknown = 0;
-        for (ClusterMap.Route route : host.map().routes(Span.ALL)) {
+        int unknown;
+
+        void add(ClusterMap.Route route) {
             // Part of a span is left over when one half of a split has been heard of and the other has not.
             if (!route.span().equals(Wire.span(route.range()))) {
                 unknown++;
-                continue;
+                return;
             }
             covered = route.span().start().equals(covered) ? route.span().end() : covered;
+            long now = host.loop().nanos();
             Entry entry = entry(route.range().getId(), now);
             ranges.add(state(route.range(), entry, now));
-            unknown += entry.leader == 0 && now - entry.bornNanos < FIRST_REPORT_NANOS ? 1 : 0;
+            unknown += entry.leader == 0 && now - entry.bornNanos < firstReportNanos ? 1 : 0;
         }
-        if (entries.size() > 2 * ranges.size()) {
-            entries.values().removeIf(entry -> now - entry.seenNanos > Timing.SILENCE);
+
+        View finish() {
+            if (entries.size() > 2 * ranges.size()) {
+                entries.values().removeIf(entry -> startNanos - entry.seenNanos > Timing.SILENCE);
+            }
+            return new View(ranges, covered.equals(Key.END), unknown <= ranges.size() / RANGES_PER_UNKNOWN);
         }
-        return new View(ranges, covered.equals(Key.END), unknown <= ranges.size() / RANGES_PER_UNKNOWN);
     }
 
     private Entry entry(long range, long now) {
         return entries.computeIfAbsent(range, id -> new Entry(now));
     }
 
-    private static RangeState state(RangeDescriptor range, Entry entry, long now) {
+    private RangeState state(RangeDescriptor range, Entry entry, long now) {
         entry.seenNanos = now;
         Order pending = entry.pending;
         if (pending != null
@@ -153,7 +171,7 @@ final class Ledger {
         }
         return new RangeState(
                 range,
-                now - entry.reportedNanos < Timing.SILENCE ? entry.leader : 0,
+                now - entry.reportedNanos < Timing.silence(host.map()) ? entry.leader : 0,
                 entry.load,
                 entry.traffic.lasting(),
                 entry.traffic.usual(),

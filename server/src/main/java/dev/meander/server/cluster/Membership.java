@@ -90,6 +90,8 @@ final class Membership {
                 host.map().learn(reply.getMap());
                 greeted = true;
                 belongs = true;
+                // Its first report has yet to be answered, which is no reason to greet the seeds.
+                dueNanos = now + Timing.SILENCE;
             } else if (message.getFailure().getCode() == Failure.Code.CONFLICT) {
                 conflictSinceNanos = conflictSinceNanos < 0 ? now : conflictSinceNanos;
                 if (now - conflictSinceNanos > NAME_PATIENCE) {
@@ -120,7 +122,7 @@ final class Membership {
         if (greeted && !known.isEmpty()) {
             addresses.add(known.get(host.loop().random().nextInt(known.size())).getAddress());
         }
-        dueNanos = host.loop().nanos() + Timing.SECOND;
+        dueNanos = host.loop().nanos() + 2 * Timing.report(host.map());
         greeted |= addresses.isEmpty();
         belongs |= seeds.isEmpty();
         List<JoinReply> fromSeeds = new ArrayList<>();

@@ -1,26 +1,27 @@
 package dev.meander.server.cluster;
 
 import dev.meander.placement.ClusterState;
-import dev.meander.placement.Forecast;
 import dev.meander.placement.Memory;
 import dev.meander.placement.Plan;
 import dev.meander.placement.Planner;
 import dev.meander.placement.Policy;
+import dev.meander.wire.Command;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Message;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.Server;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the planner round after round, in slices that leave the loop to queries, and sends out its orders. */
 final class Planning {
-    private static final long BETWEEN_SLICES = 4 * Timing.MILLI;
     private static final long BUSY_REST = 100 * Timing.MILLI;
     private static final long SETTLED_REST = 400 * Timing.MILLI;
-    private static final long STEADY_NANOS = Timing.SECOND;
+    private static final int BATCHES_PER_SLICE = 40;
 
     private final Host host;
     private final Policy policy;
@@ -35,6 +36,7 @@ final class Planning {
     private long plannedNanos;
     private boolean settled;
     private @Nullable BulkImport bulkImport;
+    private long importId;
     private long layoutNanos;
 
     Planning(Host host, Policy policy, Roster roster, Ledger ledger, Consumer<OrderBatch> executeHere) {
@@ -50,13 +52,20 @@ final class Planning {
         return settled && plannedNanos > Math.max(layoutNanos, roster.changedNanos());
     }
 
-    void expect(Forecast forecast) {
-        layoutNanos = host.loop().nanos();
-        bulkImport = new BulkImport(forecast, roster.states().size(), layoutNanos);
-        dueNanos = 0;
+    /** Takes up the import that the control range has logged, under this leader or an earlier one. */
+    private void refreshImport() {
+        ExpectedImport expected = host.expectedImport();
+        if (expected.getCellsCount() > 0 && expected.getId() != importId) {
+            importId = expected.getId();
+            layoutNanos = host.loop().nanos();
+            bulkImport = new BulkImport(
+                    BulkImport.forecast(expected, policy), host.map().serverCount(), layoutNanos);
+            dueNanos = 0;
+        }
     }
 
     boolean laidOut() {
+        refreshImport();
         return bulkImport == null
                 || settled()
                 || bulkImport.hasWaitedEnough(host.loop().nanos());
@@ -67,6 +76,7 @@ final class Planning {
     }
 
     void tick() {
+        refreshImport();
         long now = host.loop().nanos();
         if (running || now < dueNanos) {
             return;
@@ -76,15 +86,21 @@ final class Planning {
             memory = memory.roused();
         }
         roundNanos = now;
-        Ledger.View view = ledger.view();
-        if (bulkImport != null && !bulkImport.follow(view.ranges(), now)) {
+        ledger.view(this::begin);
+    }
+
+    private void begin(Ledger.View view) {
+        long now = host.loop().nanos();
+        if (bulkImport != null && view.sized() && !bulkImport.follow(view.ranges(), now)) {
             bulkImport = null;
+            host.propose(
+                    Command.newBuilder().setExpect(ExpectedImport.newBuilder().setId(importId)), applied -> {});
         }
         ClusterState state = new ClusterState(
                 roster.states(),
                 view.ranges(),
-                view.sized() && (view.tiled() || now - startNanos > Timing.SILENCE),
-                now - roster.changedNanos() > STEADY_NANOS,
+                view.sized() && (view.tiled() || now - startNanos > Timing.silence(host.map())),
+                now - roster.changedNanos() > 2 * Timing.report(host.map()),
                 bulkImport == null ? null : bulkImport.forecast);
         advance(new Planner(state, policy, memory));
     }
@@ -95,7 +111,7 @@ final class Planning {
         } else if (planner.advance(Planner.SLICE_MICROS)) {
             finish(planner.result());
         } else {
-            host.loop().schedule(BETWEEN_SLICES, () -> advance(planner));
+            host.loop().schedule(Slices.PAUSE_NANOS, () -> advance(planner));
         }
     }
 
@@ -112,7 +128,12 @@ final class Planning {
             batches.computeIfAbsent(addressed.leader(), leader -> OrderBatch.newBuilder())
                     .addOrders(addressed.order());
         }
-        batches.forEach(this::send);
+        Slices.each(
+                host.loop(),
+                List.copyOf(batches.entrySet()),
+                BATCHES_PER_SLICE,
+                batch -> send(batch.getKey(), batch.getValue()),
+                () -> {});
     }
 
     private void send(long node, OrderBatch.Builder batch) {

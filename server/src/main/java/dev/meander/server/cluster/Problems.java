@@ -30,22 +30,21 @@ final class Problems {
     private final List<Long> noSpare = new ArrayList<>();
     private final List<Long> sharingZone = new ArrayList<>();
     private final List<Problem> problems = new ArrayList<>();
-    private final boolean serving;
 
-    Problems(Policy policy, List<ClusterStatus.Node> nodes, List<ServerState> states, Ledger.View view) {
+    Problems(Policy policy, List<ServerState> states) {
         this.policy = policy;
         states.forEach(state -> servers.put(state.server().getId(), state));
-        view.ranges().forEach(this::inspect);
-        serving = view.tiled() && withoutMajority.isEmpty() && leaderless.isEmpty() && tooFew.isEmpty();
-        addRangeProblems(view.tiled());
+    }
+
+    /** Of the ranges that were inspected. */
+    boolean allServe() {
+        return withoutMajority.isEmpty() && leaderless.isEmpty() && tooFew.isEmpty();
+    }
+
+    /** Asked once, after every range has been inspected. */
+    List<Problem> list(List<ClusterStatus.Node> nodes, boolean tiled) {
+        addRangeProblems(tiled);
         addServerProblems(nodes);
-    }
-
-    boolean serving() {
-        return serving;
-    }
-
-    List<Problem> list() {
         return problems;
     }
 
@@ -58,7 +57,7 @@ final class Problems {
                         : "Make sure that most of " + String.join(", ", holders) + " run and reach each other.");
     }
 
-    private void inspect(RangeState state) {
+    void inspect(RangeState state) {
         RangeDescriptor range = state.range();
         int voters = range.getMembers().getVotersCount();
         List<Server> absent = new ArrayList<>();

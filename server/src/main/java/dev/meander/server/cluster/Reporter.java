@@ -1,15 +1,22 @@
 package dev.meander.server.cluster;
 
+import dev.meander.placement.Traffic;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.Report;
+import dev.meander.wire.ReportOrBuilder;
 import dev.meander.wire.ReportReply;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Tells the control range's leader that this server lives, and how the ranges that it leads are doing. */
 final class Reporter {
+    /** Against the mean server's work. Only a surge needs prompt reports, and few servers can have one at a time. */
+    private static final double BUSY = 2;
+
+    private static final double IDLE_MICROS = 1000;
+
     private final Host host;
     private final ControlRoute route;
     /** By range id: what the leader of this epoch is known to have. */
@@ -18,6 +25,9 @@ final class Reporter {
     private long epoch;
     private boolean waiting;
     private long dueNanos;
+    private long lookNanos;
+    private long mutedNanos;
+    private double meanWork;
     private long mapPosition;
     private long answeredNanos;
     private int serversUp;
@@ -29,12 +39,20 @@ final class Reporter {
 
     /** As the control range last told it, or 0 while out of touch. */
     int serversUp() {
-        return host.loop().nanos() - answeredNanos < Timing.SILENCE ? serversUp : 0;
+        return host.loop().nanos() - answeredNanos < Timing.silence(host.map()) ? serversUp : 0;
+    }
+
+    /** Microseconds a second on the ranges that the server leads. */
+    static double work(ReportOrBuilder report) {
+        return report.getLoadsList().stream()
+                .mapToDouble(load -> Traffic.of(load).replicaWork())
+                .sum();
     }
 
     void tick() {
-        boolean due = host.loop().nanos() >= dueNanos;
-        if (waiting || (!due && mapPosition == host.map().position())) {
+        long now = host.loop().nanos();
+        boolean look = now >= Math.min(lookNanos, dueNanos);
+        if (waiting || now < mutedNanos || (!look && mapPosition == host.map().position())) {
             return;
         }
         mapPosition = host.map().position();
@@ -43,6 +61,7 @@ final class Reporter {
                 .setFull(!host.hasRoom())
                 .setUnconfirmed(!host.confirmed());
         Map<Long, RangeHint> led = new HashMap<>();
+        boolean news = false;
         for (Host.LocalRange local : host.ranges()) {
             if (local.leading()) {
                 long id = local.hint().getRange().getId();
@@ -50,12 +69,18 @@ final class Reporter {
                 report.addLoads(local.load().toBuilder().setRange(id));
                 if (!local.hint().equals(told.get(id))) {
                     report.addRanges(local.hint());
+                    // The planner waits for the end of a move, not for its steps.
+                    news |= local.hint().getRange().getJoining() == 0;
                 }
             }
         }
-        if (due || report.getRangesCount() > 0) {
+        boolean send = news || now >= dueNanos || (look && work(report) > BUSY * meanWork + IDLE_MICROS);
+        if (look || send) {
+            lookNanos = now + Timing.REPORT;
+        }
+        if (send) {
             waiting = true;
-            dueNanos = host.loop().nanos() + Timing.REPORT;
+            dueNanos = now + Timing.report(host.map());
             route.call(ControlRequest.newBuilder().setReport(report).build(), reply -> answered(reply, led));
         }
     }
@@ -65,10 +90,13 @@ final class Reporter {
         ReportReply reply = message.getControlReply().getReport();
         host.setImporting(reply.getImporting());
         if (message.hasFailure()) {
+            // Or the whole cluster would call on the control range at every tick of its election.
+            mutedNanos = host.loop().nanos() + Timing.report(host.map()) - Timing.REPORT;
             return;
         }
         answeredNanos = host.loop().nanos();
         serversUp = reply.getServersUp();
+        meanWork = reply.getMeanWork();
         if (reply.hasServer()) {
             host.map().learn(reply.getServer());
         }

@@ -1,6 +1,7 @@
 package dev.meander.server.cluster;
 
 import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.wire.Command;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class Roster {
         boolean heard;
         boolean full;
         boolean unconfirmed;
+        double work;
 
         Member(Server server, long nanos) {
             this.server = server;
@@ -37,6 +39,7 @@ final class Roster {
     private final Map<String, Proposal> claims = new HashMap<>();
     private long changedNanos;
     private int up;
+    private double work;
 
     Roster(Host host) {
         this.host = host;
@@ -56,6 +59,7 @@ final class Roster {
     void refresh() {
         long now = host.loop().nanos();
         up = 0;
+        work = 0;
         for (Server server : host.roster()) {
             Member member = members.get(server.getId());
             if (member == null || member.server.getRevision() != server.getRevision()) {
@@ -74,13 +78,21 @@ final class Roster {
                             server.getName(), (name, holder) -> holder.getId() == server.getId() ? null : holder);
                 }
             }
-            up += isUp(member, now) ? 1 : 0;
+            if (isUp(member, now)) {
+                up++;
+                work += member.work;
+            }
         }
         claims.values().removeIf(claim -> now - claim.nanos > 10 * Timing.SILENCE);
     }
 
     int up() {
         return up;
+    }
+
+    /** As {@link Reporter#work} counts it. */
+    double meanWork() {
+        return work / Math.max(1, up);
     }
 
     long changedNanos() {
@@ -133,11 +145,11 @@ final class Roster {
                 .toList();
     }
 
-    private static boolean isUp(Member member, long now) {
+    private boolean isUp(Member member, long now) {
         return member.heard
                 && !member.unconfirmed
                 && member.server.getState() != Server.State.GONE
-                && now - member.heardNanos < Timing.SILENCE;
+                && now - member.heardNanos < Timing.silence(host.map());
     }
 
     void heard(Report report) {
@@ -147,6 +159,7 @@ final class Roster {
         }
         member.heard = true;
         member.heardNanos = host.loop().nanos();
+        member.work = Reporter.work(report);
         member.full = report.getFull();
         member.unconfirmed = report.getUnconfirmed();
         if (hasMoved(member.server, report.getServer())) {
@@ -168,7 +181,9 @@ final class Roster {
         if (holder != null) {
             Member old = members.get(holder.getId());
             // Two servers cannot both be reached at one address, so there a few missed reports are proof enough.
-            long patience = holder.getAddress().equals(server.getAddress()) ? 3 * Timing.REPORT : Timing.SILENCE;
+            long patience = holder.getAddress().equals(server.getAddress())
+                    ? 3 * Timing.report(host.map())
+                    : Timing.silence(host.map());
             if (old != null && now - old.heardNanos < patience) {
                 return false;
             }
@@ -196,6 +211,6 @@ final class Roster {
         Server next = server.setRevision((revision / REVISION_STEP + 1) * REVISION_STEP)
                 .build();
         proposals.put(next.getId(), new Proposal(next, now));
-        host.enroll(next);
+        host.propose(Command.newBuilder().setEnroll(next), applied -> {});
     }
 }

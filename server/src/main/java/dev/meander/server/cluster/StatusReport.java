@@ -24,10 +24,12 @@ import java.util.Set;
 /** Describes the cluster for people. */
 final class StatusReport {
     private final Policy policy;
+    private final List<ServerState> servers;
     private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
     private final Map<Long, ClusterStatus.Node.Builder> nodes = new LinkedHashMap<>();
 
-    private StatusReport(Policy policy, List<ServerState> servers, List<RangeState> ranges) {
+    StatusReport(Policy policy, List<ServerState> servers) {
+        this.servers = servers;
         this.policy = policy;
         servers.stream()
                 .map(ServerState::server)
@@ -43,24 +45,21 @@ final class StatusReport {
                                 .setZone(server.getZone())
                                 .setAddress(server.getAddress())
                                 .setState("unknown")));
-        ranges.forEach(this::add);
-        status.setRangeCount(ranges.size());
     }
 
-    static ClusterStatus current(Policy policy, List<ServerState> servers, Ledger.View view, boolean planned) {
-        StatusReport report = new StatusReport(policy, servers, view.ranges());
+    /** Once every range has been added, and inspected for problems. */
+    ClusterStatus current(Problems problems, boolean tiled, boolean planned, long silenceNanos) {
         for (ServerState server : servers) {
-            ClusterStatus.Node.Builder node = report.nodes.get(server.server().getId());
+            ClusterStatus.Node.Builder node = nodes.get(server.server().getId());
             if (node != null) {
-                node.setState(stateOf(server, node.getReplicas()));
+                node.setState(stateOf(server, node.getReplicas(), silenceNanos));
             }
         }
-        ClusterStatus.Builder status = report.finish();
-        Problems problems = new Problems(policy, status.getNodesList(), servers, view);
-        return status.setCurrent(true)
-                .setServing(problems.serving())
-                .setSettled(problems.serving() && planned)
-                .addAllProblems(problems.list())
+        boolean serving = tiled && problems.allServe();
+        return finish().setCurrent(true)
+                .setServing(serving)
+                .setSettled(serving && planned)
+                .addAllProblems(problems.list(status.getNodesList(), tiled))
                 .build();
     }
 
@@ -85,7 +84,8 @@ final class StatusReport {
         List<ServerState> servers = host.map().servers().stream()
                 .map(server -> new ServerState(server, false, true, 0))
                 .toList();
-        StatusReport report = new StatusReport(host.config().settings().placement(), servers, ranges);
+        StatusReport report = new StatusReport(host.config().settings().placement(), servers);
+        ranges.forEach(report::add);
         report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
         List<String> holders = report.status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("control"))
@@ -102,23 +102,23 @@ final class StatusReport {
         return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;
     }
 
-    private static String stateOf(ServerState server, int replicas) {
+    private static String stateOf(ServerState server, int replicas, long silenceNanos) {
         boolean draining = server.server().getState() == Server.State.DRAINING;
         if (draining && replicas == 0) {
             return "drained";
         }
         if (!server.up()) {
-            return server.silentMillis() < Timing.SILENCE / Timing.MILLI ? "starting" : "down";
+            return server.silentMillis() < silenceNanos / Timing.MILLI ? "starting" : "down";
         }
         return draining ? "draining" : server.hasRoom() ? "up" : "full";
     }
 
     private ClusterStatus.Builder finish() {
         nodes.values().forEach(status::addNodes);
-        return status;
+        return status.setRangeCount(status.getRangesCount());
     }
 
-    private void add(RangeState state) {
+    void add(RangeState state) {
         RangeDescriptor range = state.range();
         RangeLoad load = state.load();
         RangeKind kind = RangeKind.of(range);

@@ -5,6 +5,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
+import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Server;
 import java.util.Collection;
@@ -13,13 +14,15 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The roster of servers: all that the control range replicates. It has no rows, and never splits. */
+/** The roster of servers and the bulk import that is expected: all that the control range replicates. It has no rows, and never splits. */
 public final class ControlState implements RangeState {
     private final ClusterMap map;
     private final Map<Long, Server> roster = new LinkedHashMap<>();
+    private ExpectedImport expected;
 
     public ControlState(RangeMeta meta, ClusterMap map) {
         this.map = map;
+        expected = meta.getExpected();
         meta.getRosterList().forEach(this::put);
     }
 
@@ -27,16 +30,29 @@ public final class ControlState implements RangeState {
         return roster.values();
     }
 
+    public ExpectedImport expected() {
+        return expected;
+    }
+
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
-        Server old = roster.getOrDefault(command.getEnroll().getId(), Server.getDefaultInstance());
-        if (old.getState() != Server.State.GONE) {
-            put(command.getEnroll().toBuilder()
-                    .setRevision(
-                            Math.max(old.getRevision() + 1, command.getEnroll().getRevision()))
-                    .build());
+        if (!command.hasExpect()) {
+            enroll(command.getEnroll());
+        } else if (command.getExpect().getCellsCount() > 0) {
+            expected = command.getExpect();
+        } else if (command.getExpect().getId() == expected.getId()) {
+            expected = ExpectedImport.getDefaultInstance();
         }
         return null;
+    }
+
+    private void enroll(Server server) {
+        Server old = roster.getOrDefault(server.getId(), Server.getDefaultInstance());
+        if (old.getState() != Server.State.GONE) {
+            put(server.toBuilder()
+                    .setRevision(Math.max(old.getRevision() + 1, server.getRevision()))
+                    .build());
+        }
     }
 
     private void put(Server server) {
@@ -46,7 +62,10 @@ public final class ControlState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return RangeMeta.newBuilder().addAllRoster(roster.values()).build();
+        return RangeMeta.newBuilder()
+                .addAllRoster(roster.values())
+                .setExpected(expected)
+                .build();
     }
 
     @Override

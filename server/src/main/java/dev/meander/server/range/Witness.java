@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class Witness {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final int CONTROL_TICKS = 50;
+    /** How many servers that have just started may call on the control range in one tick. */
+    private static final int SERVERS_PER_TICK = 25;
 
     private final Replicas replicas;
     private final Services services;
@@ -146,7 +148,8 @@ final class Witness {
         }
         // The control range's replicas are witnesses too, for a disk so old that its peers have all changed.
         ClusterMap.Route control = services.map().route(Key.CONTROL);
-        if (ticks++ % (eager ? 5 : CONTROL_TICKS) == 0 && control != null) {
+        int eagerTicks = Math.clamp(services.map().serverCount() / SERVERS_PER_TICK, 5, CONTROL_TICKS);
+        if (ticks++ % (eager ? eagerTicks : CONTROL_TICKS) == 0 && control != null) {
             control.range().getMembers().getVotersList().forEach(member -> replicas.peers.to(Ids.nodeOf(member)));
         }
     }

@@ -16,6 +16,7 @@ public final class Computer {
     long sentMessages;
     boolean metered;
     long cpuNanos;
+    long longestNanos;
     int openLinks;
 
     /** Its clocks run fast or slow by up to {@code drift}, and in half of all computers by exactly that. */
@@ -49,6 +50,13 @@ public final class Computer {
 
     public long cpuNanos() {
         return cpuNanos;
+    }
+
+    /** The processor time of its longest task since this was last asked. */
+    public long takeLongestNanos() {
+        long longest = longestNanos;
+        longestNanos = 0;
+        return longest;
     }
 
     public int openLinks() {

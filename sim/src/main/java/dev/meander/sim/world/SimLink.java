@@ -54,7 +54,8 @@ final class SimLink implements Link {
             throw new Violation(
                     "network", loop.computer + " sent a " + original.getBodyCase() + " that no frame can hold");
         }
-        Message message = decode(bytes);
+        // A thousand copies of a large map fit in one heap only if they share their descriptors.
+        Message message = original.hasMapReply() ? original : decode(bytes);
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;
@@ -181,6 +182,9 @@ final class SimLink implements Link {
             incomingBytes -= packet.bytes;
             if (packet.message == null) {
                 end("closed by " + remote);
+            } else if (loop.computer.metered && packet.message.hasMapReply()) {
+                // A server that is being timed pays for a copy of its own.
+                handler.received(this, decode(packet.message.toByteArray()));
             } else {
                 loop.computer.processor.charge(packet.bytes, receivedAt == world.now());
                 receivedAt = world.now();

@@ -136,17 +136,24 @@ public final class SimLoop implements Loop {
         if (!alive) {
             return;
         }
-        boolean timed = computer.metered;
-        long before = timed ? THREADS.getCurrentThreadCpuTime() : 0;
         running = true;
         try {
-            task.run();
+            if (computer.metered) {
+                runTimed(task);
+            } else {
+                task.run();
+            }
         } catch (RuntimeException e) {
             throw new AssertionError("crash: " + computer + " threw " + e, e);
         }
         running = false;
-        if (timed) {
-            computer.cpuNanos += THREADS.getCurrentThreadCpuTime() - before;
-        }
+    }
+
+    private void runTimed(Runnable task) {
+        long before = THREADS.getCurrentThreadCpuTime();
+        task.run();
+        long spent = THREADS.getCurrentThreadCpuTime() - before;
+        computer.cpuNanos += spent;
+        computer.longestNanos = Math.max(computer.longestNanos, spent);
     }
 }

@@ -1,0 +1,80 @@
+package dev.meander.server.cluster;
+
+import static dev.meander.server.cluster.ClusterService.answered;
+import static dev.meander.server.cluster.ClusterService.failed;
+
+import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.Policy;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.StatusRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Answers status requests on the control range's leader. One report, drawn up in slices, serves all who ask. */
+final class Statuses {
+    /** A status costs about this much a range, fifty times over, so polling takes a small part of the loop. */
+    private static final long REUSE_NANOS_PER_RANGE = 50_000;
+
+    private static final int RANGES_PER_SLICE = 700;
+    private static final int MAX_WAITING = 1024;
+
+    private final Host host;
+    private final Roster roster;
+    private final Ledger ledger;
+    private final BooleanSupplier settled;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private ClusterStatus status = ClusterStatus.getDefaultInstance();
+    private long expiresNanos;
+
+    Statuses(Host host, Roster roster, Ledger ledger, BooleanSupplier settled) {
+        this.host = host;
+        this.roster = roster;
+        this.ledger = ledger;
+        this.settled = settled;
+    }
+
+    void answer(StatusRequest request, Consumer<Message> reply) {
+        Runnable send =
+                () -> reply.accept(answered(ControlReply.newBuilder().setStatus(StatusReport.trim(status, request))));
+        if (host.loop().nanos() < expiresNanos) {
+            send.run();
+        } else if (waiting.size() >= MAX_WAITING) {
+            reply.accept(failed(Failure.Code.OVERLOADED, "too many requests are waiting for a status"));
+        } else {
+            waiting.add(send);
+            if (waiting.size() == 1) {
+                drawUp();
+            }
+        }
+    }
+
+    private void drawUp() {
+        Policy policy = host.config().settings().placement();
+        List<ServerState> servers = roster.states();
+        boolean planned = settled.getAsBoolean();
+        StatusReport report = new StatusReport(policy, servers);
+        Problems problems = new Problems(policy, servers);
+        ledger.view(view -> Slices.each(
+                host.loop(),
+                view.ranges(),
+                RANGES_PER_SLICE,
+                range -> {
+                    report.add(range);
+                    problems.inspect(range);
+                },
+                () -> publish(report.current(problems, view.tiled(), planned, Timing.silence(host.map())))));
+    }
+
+    private void publish(ClusterStatus fresh) {
+        status = fresh;
+        expiresNanos = host.loop().nanos() + fresh.getRangeCount() * REUSE_NANOS_PER_RANGE;
+        List<Runnable> answers = List.copyOf(waiting);
+        waiting.clear();
+        answers.forEach(Runnable::run);
+    }
+}
