@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /** The real clock and real sockets, on one thread. The thread is a daemon: it does not keep a process alive. */
@@ -74,6 +75,12 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     public long wallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    /** To be made and read on the loop. */
+    @Override
+    public DoubleSupplier busyMeter() {
+        return new BusyMeter();
     }
 
     @Override

@@ -50,7 +50,9 @@ public class FrameFuzzTest {
     @Test
     void aClaimedLengthAllocatesNothing() throws BadFrameException {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-        ByteBuf claim = Unpooled.buffer().writeLong((long) FrameWriter.VERSION << 56 | 0xFFFFFF_00000000L).writeZero(100);
+        ByteBuf claim = Unpooled.buffer()
+                .writeLong((long) FrameWriter.VERSION << 56 | 0xFFFFFF_00000000L)
+                .writeZero(100);
         FrameReader reader = new FrameReader();
         long before = threads.getCurrentThreadAllocatedBytes();
         byte[] payload = reader.next(claim, FrameWriter.MAX_PAYLOAD_BYTES);

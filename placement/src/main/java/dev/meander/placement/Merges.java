@@ -11,7 +11,7 @@ final class Merges {
     private static final double MOST_SIZE = 0.8;
 
     private static final double MOST_HEAT = 0.5;
-    /** A merge holds up the queries of its right half for a moment, so a server takes part in few at once. */
+    /** A merge holds up the writes of its right half for a moment, so a server takes part in few at once. */
     private static final int MOST_AT_ONCE = 4;
 
     private final Sites sites;
@@ -44,8 +44,10 @@ final class Merges {
     void consider(Piece piece) {
         double ownHeat = policy.heat(piece.state.load());
         double ownWork = piece.state.lasting().work() / sites.workUnit();
-        boolean cold =
-                piece.state.coldMillis() >= policy.mergeMillis() && piece.state.leader() != 0 && !piece.weakened();
+        boolean cold = piece.state.coldMillis() >= policy.mergeMillis()
+                && piece.state.leader() != 0
+                && !piece.weakened()
+                && !isBesideRisingLoad(piece);
         if (!cold
                 || size + piece.size > MOST_SIZE
                 || heat + ownHeat > MOST_HEAT
@@ -59,6 +61,18 @@ final class Merges {
             heat += ownHeat;
             work += ownWork;
         }
+    }
+
+    /** A crowd that is coming back will want its old pieces, where they are. */
+    private boolean isBesideRisingLoad(Piece piece) {
+        int from = Math.max(0, piece.index - 1);
+        int to = Math.min(ground.pieces.size(), piece.index + 2);
+        for (int i = from; i < to; i++) {
+            if (ground.pieces.get(i).isRising()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void finish() {

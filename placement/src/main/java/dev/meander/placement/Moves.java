@@ -15,20 +15,18 @@ final class Moves {
     private static final double URGENT_BUDGET = 5;
 
     private static final double LEAST_COST = 0.05;
-    /** A range cannot split while it moves, so one that wants to is given this long first. */
+    /** A range cannot split while it moves, so one that is too large is given this long first. */
     private static final long SPLIT_FIRST_MILLIS = 3000;
 
     private final Sites sites;
-    private final Policy policy;
     private final Orders orders;
     private final double[] sending;
     private final double[] receiving;
     private final List<Piece> urgent = new ArrayList<>();
     private final List<Piece> others = new ArrayList<>();
 
-    Moves(Sites sites, Policy policy, Orders orders) {
+    Moves(Sites sites, Orders orders) {
         this.sites = sites;
-        this.policy = policy;
         this.orders = orders;
         sending = new double[sites.all.size()];
         receiving = new double[sites.all.size()];
@@ -66,8 +64,8 @@ final class Moves {
     }
 
     void start(Piece piece) {
-        boolean wantsSplit = policy.heat(piece.state.load()) > 1 || piece.stored > 1;
-        if (!needsRepair(piece) && (piece.weakened() || (wantsSplit && piece.state.ageMillis() < SPLIT_FIRST_MILLIS))) {
+        boolean splitsFirst = piece.stored > 1 && piece.state.ageMillis() < SPLIT_FIRST_MILLIS;
+        if (!needsRepair(piece) && (piece.weakened() || splitsFirst)) {
             return;
         }
         Site remove = piece.now.size() < piece.goal.size() ? null : toRemove(piece);
@@ -105,13 +103,17 @@ final class Moves {
         return true;
     }
 
-    /** The dead first, then one that shares its zone, and the leader last. */
+    /**
+     * The dead first, then one that shares its zone, and the leader last. In a surge the leader has the most to gain, so
+     * it goes as soon as it can hand over to a server that stays.
+     */
     private static @Nullable Site toRemove(Piece piece) {
+        boolean leaderFirst = piece.surgeWork > 0 && piece.now.stream().anyMatch(piece.goal::contains);
         return piece.now.stream()
                 .filter(site -> !piece.goal.contains(site))
                 .max(Comparator.comparing(Site::silent)
                         .thenComparingInt(site -> site.zoneMates(piece.now, site))
-                        .thenComparing(site -> site.id != piece.state.leader()))
+                        .thenComparing(site -> (site.id == piece.state.leader()) == leaderFirst))
                 .orElse(null);
     }
 

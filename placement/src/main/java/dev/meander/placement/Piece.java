@@ -86,12 +86,17 @@ final class Piece {
                         Math.min(1, state.usual().work() / state.lasting().work()), 4);
         searches = calm.readMicros() + Math.max(SURGE_SEARCH_WEIGHT, proven) * surge.readMicros();
         // The rates of the pieces of a split take a moment to come apart.
-        pinned |= surgeWork > 0 && isNew();
+        pinned |= state.load().getUnmeasured() && state.load().getReadMicros() > 0;
         traffic = calm.plus(surge);
     }
 
     boolean isNew() {
         return state.ageMillis() < NEW_MILLIS;
+    }
+
+    /** Whether it is in a surge that began within the last minute or so. */
+    boolean isRising() {
+        return surgeWork > 0 && state.lasting().work() > 2 * state.usual().work();
     }
 
     double work() {

@@ -68,7 +68,7 @@ public final class Planner {
             arrange(homes, RangeKind.HOME);
             arrange(ground, RangeKind.GROUND);
         }
-        Moves moves = new Moves(sites, policy, orders);
+        Moves moves = new Moves(sites, orders);
         steps.each(() -> pieces, 0.3, piece -> {
             moves.note(piece);
             remember(piece);

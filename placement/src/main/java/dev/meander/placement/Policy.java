@@ -33,9 +33,24 @@ public record Policy(
         return Math.max(items / maxItems / (kind == RangeKind.HOME ? HOME_ITEMS_FACTOR : 1), bytes / maxBytes);
     }
 
-    /** Load as a share of the load at which the range splits. */
+    /** For servers that can do this share of a fast one's work. */
+    public Policy atSpeed(double speed) {
+        return with(speed * hotWrites, speed * hotReadMicros, speed * busyMicros);
+    }
+
+    /** The same for the planner, which leaves it to each server to say how hot its ranges are for it. */
+    public Policy withSlowest(double speed) {
+        return with(hotWrites, hotReadMicros, speed * busyMicros);
+    }
+
+    private Policy with(double writes, double readMicros, double busy) {
+        return new Policy(
+                maxItems, maxBytes, writes, readMicros, minReplicas, busy, repairMillis, zoneRepairMillis, mergeMillis);
+    }
+
+    /** Load as a share of the load at which the range splits. Its leader may know better. */
     public double heat(RangeLoad load) {
-        return heat(load.getWrites(), load.getReadMicros());
+        return Math.max(load.getHeat(), heat(load.getWrites(), load.getReadMicros()));
     }
 
     public double heat(double writes, double readMicros) {

@@ -23,6 +23,11 @@ public record Traffic(double writes, double readMicros) {
         return writes * WRITE_MICROS_TO_LEAD;
     }
 
+    /** On all replicas together. */
+    public double totalWork() {
+        return Policy.COPIES * work();
+    }
+
     /** On each replica, with the leader's extra spread over them. */
     double work() {
         return replicaWork() + leaderWork() / Policy.COPIES;
@@ -34,6 +39,10 @@ public record Traffic(double writes, double readMicros) {
 
     public Traffic times(double factor) {
         return new Traffic(writes * factor, readMicros * factor);
+    }
+
+    public Traffic towards(Traffic other, double share) {
+        return times(1 - share).plus(other.times(share));
     }
 
     public Traffic min(Traffic other) {

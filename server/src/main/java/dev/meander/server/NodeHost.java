@@ -96,6 +96,11 @@ final class NodeHost implements Host {
     }
 
     @Override
+    public double speed() {
+        return replicas.strain.speed();
+    }
+
+    @Override
     public List<LocalRange> ranges() {
         return replicas.all().stream()
                 .map(replica ->

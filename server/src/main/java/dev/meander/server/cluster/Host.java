@@ -47,6 +47,9 @@ public interface Host {
 
     boolean hasRoom();
 
+    /** The work that fills this node, as a share of what fills a fast one. */
+    double speed();
+
     List<LocalRange> ranges();
 
     /** Does nothing unless this node leads the range. */

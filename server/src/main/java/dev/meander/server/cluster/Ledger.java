@@ -84,6 +84,8 @@ final class Ledger {
     private final Host host;
     private final Policy policy;
     private final Map<Long, Entry> entries = new HashMap<>();
+    private double slowest = 1;
+    private long slowestNanos;
 
     Ledger(Host host, Policy policy) {
         this.host = host;
@@ -93,6 +95,10 @@ final class Ledger {
     /** An import's writes say nothing of the traffic to come, so placement does not follow them. */
     void record(Report report, boolean importing) {
         long now = host.loop().nanos();
+        if (report.getSpeed() > 0 && (report.getSpeed() <= slowest || now - slowestNanos > Timing.SILENCE)) {
+            slowest = report.getSpeed();
+            slowestNanos = now;
+        }
         for (RangeHint hint : report.getRangesList()) {
             host.map().learn(hint);
             entry(hint.getRange().getId(), now).describe(hint.getRange(), now);
@@ -100,7 +106,9 @@ final class Ledger {
         for (RangeLoad load : report.getLoadsList()) {
             Entry entry = entry(load.getRange(), now);
             entry.load = load;
-            entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), load.getReadMicros()), now);
+            if (!load.getUnmeasured()) {
+                entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), load.getReadMicros()), now);
+            }
             entry.recentMoves *= MOVE_MEMORY_NANOS / (MOVE_MEMORY_NANOS + (double) (now - entry.reportedNanos));
             entry.leader = report.getServer().getId();
             entry.reportedNanos = now;
@@ -108,6 +116,11 @@ final class Ledger {
                 entry.warmNanos = now;
             }
         }
+    }
+
+    /** The lowest speed that a server has reported lately. */
+    double slowest() {
+        return slowest;
     }
 
     void ordered(Order order) {

@@ -58,6 +58,7 @@ final class Reporter {
         mapPosition = host.map().position();
         Report.Builder report = Report.newBuilder()
                 .setServer(host.self())
+                .setSpeed((float) host.speed())
                 .setFull(!host.hasRoom())
                 .setUnconfirmed(!host.confirmed());
         Map<Long, RangeHint> led = new HashMap<>();

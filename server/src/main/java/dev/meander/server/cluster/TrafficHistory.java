@@ -28,8 +28,8 @@ final class TrafficHistory {
     void record(Traffic fresh, long nowNanos) {
         double elapsed = (double) (nowNanos - reportNanos);
         reportNanos = nowNanos;
-        recent = blend(recent, fresh, elapsed / (elapsed + RECENT_NANOS));
-        usual = blend(usual, fresh, elapsed / (elapsed + USUAL_NANOS));
+        recent = lows[1].equals(UNKNOWN) ? fresh : recent.towards(fresh, elapsed / (elapsed + RECENT_NANOS));
+        usual = usual.towards(fresh, elapsed / (elapsed + USUAL_NANOS));
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             periodNanos = nowNanos;
             System.arraycopy(lows, 0, lows, 1, lows.length - 1);
@@ -46,9 +46,5 @@ final class TrafficHistory {
 
     Traffic usual() {
         return usual;
-    }
-
-    private static Traffic blend(Traffic old, Traffic fresh, double weight) {
-        return old.times(1 - weight).plus(fresh.times(weight));
     }
 }

@@ -155,7 +155,7 @@ public final class Leadership {
                     && raft.isActive(voter)
                     && !raft.needsSnapshot(voter)
                     && replica.peers().canLead(Ids.nodeOf(voter));
-            if (fit && (best == 0 || raft.match(voter) > raft.match(best))) {
+            if (fit && (best == 0 || isBetterSuccessor(voter, best))) {
                 best = voter;
             }
         }
@@ -164,6 +164,13 @@ public final class Leadership {
             replica.wake();
         }
         return best != 0;
+    }
+
+    /** A range that is moving goes to its newest member, as the older ones may be the next to leave. */
+    private boolean isBetterSuccessor(long voter, long other) {
+        return replica.descriptor().getLeaving() == replica.self()
+                ? Mover.joinedAt(voter) > Mover.joinedAt(other)
+                : raft.match(voter) > raft.match(other);
     }
 
     /** Whether a change of the descriptor may be proposed. */
@@ -212,7 +219,7 @@ public final class Leadership {
     void tick(long nowNanos) {
         grants.tick(nowNanos);
         retention.tick(nowNanos, grants.complete());
-        splitPolicy.tick(nowNanos);
+        splitPolicy.tick(nowNanos, grants.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
         if (!replica.replicas().persistence.hasRoom() || replica.peers().isStopping()) {

@@ -47,6 +47,11 @@ final class Mover {
                 && replica.replicas().residency.isAwaited(replica);
     }
 
+    /** The generation at which the replica was added. */
+    static long joinedAt(long replica) {
+        return replica - Ids.replica(Ids.nodeOf(replica), 0);
+    }
+
     void begin(Order.Move move) {
         RangeDescriptor range = replica.descriptor();
         long leaving = Wire.replicaOn(range, move.getRemove());

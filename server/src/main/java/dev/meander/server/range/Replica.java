@@ -149,9 +149,7 @@ public final class Replica {
     public RangeLoad load() {
         RangeLoad.Builder load =
                 RangeLoad.newBuilder().setRange(id()).setItems(state.items()).setBytes(state.bytes());
-        leadership()
-                .ifPresent(leader -> load.setWrites((float) leader.splitPolicy.writesPerSecond())
-                        .setReadMicros((float) leader.readMicros()));
+        leadership().ifPresent(leader -> leader.splitPolicy.describe(load, leader.readMicros()));
         return load.build();
     }
 

@@ -41,6 +41,7 @@ public final class Replicas {
     final Witness witness;
     final Peers peers;
     final Residency residency;
+    public final Strain strain;
     final SnapshotSender snapshotSender;
 
     private final SnapshotReceiver snapshotReceiver;
@@ -68,6 +69,7 @@ public final class Replicas {
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);
         this.residency = new Residency(this);
+        this.strain = new Strain(this);
         this.snapshotSender = new SnapshotSender(this);
         this.snapshotReceiver = new SnapshotReceiver(this);
         this.inbox = new Inbox(this);
@@ -194,6 +196,7 @@ public final class Replicas {
                                 1,
                                 services.settings().get(Setting.ELECTION_TICKS) / 2)
                 == 0;
+        strain.tick(now);
         witness.tick(now);
         // An idle range needs a turn only to renew its leases, as long as the servers themselves are in touch.
         boolean mayDoze = peers.tick(now) && !renew;

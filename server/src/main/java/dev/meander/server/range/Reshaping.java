@@ -69,6 +69,7 @@ final class Reshaping {
                     parent.state().items());
         }
         parent.describe(parts.getFirst());
+        parent.reader.readMicros.restart(parent.services().loop().nanos());
         for (RangeDescriptor part : parts.subList(1, parts.size()).reversed()) {
             RangeState state = parent.state().splitOff(Wire.span(part).start(), replicas.persistence.changes());
             if (replicas.wasRemoved(part.getId(), parent.self())) {

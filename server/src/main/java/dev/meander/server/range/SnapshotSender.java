@@ -17,7 +17,10 @@ import java.util.Set;
 
 /** Streams copies of ranges to replicas that the log cannot bring up to date, a few at a time and at a bounded rate. */
 final class SnapshotSender {
-    private static final int MAX_TRANSFERS = 2;
+    private static final int MAX_TRANSFERS = 8;
+    /** A copy is held in memory while it travels, so beyond two at once they must be small, as those of a surge are. */
+    private static final long SMALL_COPIES_BYTES = 16 << 20;
+
     private static final long CHUNK_TIMEOUT_NANOS = 3_000_000_000L;
     private static final long INSTALL_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long RETRY_NANOS = 200_000_000L;
@@ -31,6 +34,7 @@ final class SnapshotSender {
 
     private final LinkedHashSet<Target> queued = new LinkedHashSet<>();
     private int transfers;
+    private long transferBytes;
     private long nextChunkNanos;
 
     SnapshotSender(Replicas replicas) {
@@ -47,21 +51,30 @@ final class SnapshotSender {
     }
 
     private void startTransfers() {
-        while (transfers < MAX_TRANSFERS && !queued.isEmpty()) {
+        while (!queued.isEmpty() && hasRoomFor(queued.getFirst().replica)) {
+            Transfer transfer = new Transfer(queued.removeFirst());
             transfers++;
-            new Transfer(queued.removeFirst()).offer();
+            transferBytes += transfer.bytes;
+            transfer.offer();
         }
+    }
+
+    private boolean hasRoomFor(Replica replica) {
+        return transfers < 2
+                || (transfers < MAX_TRANSFERS && transferBytes + replica.state().bytes() < SMALL_COPIES_BYTES);
     }
 
     private final class Transfer {
         final Target target;
         final Replica replica;
         final long id = services.loop().random().nextLong();
+        final long bytes;
         int number;
 
         Transfer(Target target) {
             this.target = target;
             this.replica = target.replica;
+            this.bytes = replica.state().bytes();
         }
 
         /** The offer costs nothing, so a copy that would be refused is never read. */
@@ -144,6 +157,7 @@ final class SnapshotSender {
 
         void end() {
             transfers--;
+            transferBytes -= bytes;
             services.loop().schedule(RETRY_NANOS, () -> busy.remove(target));
             services.loop().execute(SnapshotSender.this::startTransfers);
         }

@@ -8,8 +8,10 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
+import dev.meander.placement.Traffic;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Rate;
+import dev.meander.wire.RangeLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,20 +20,26 @@ import java.util.stream.Stream;
 
 /**
  * Decides when and where a range splits: by size at the quantiles of its items, by load at those of the keys lately
- * written and the centres lately searched.
+ * written and the centres lately searched. Load counts as what it will be in a few seconds if it goes on rising.
  */
 final class SplitPolicy {
-    private static final int SAMPLE = 256;
+    private static final int SAMPLE = 512;
     private static final int MAX_WAYS = 8;
+    private static final int MAX_HOT_WAYS = 16;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
-    private static final long HOT_FOR_NANOS = 1_000_000_000L;
+    private static final long HOT_FOR_NANOS = 500_000_000L;
+    /** Rates need this long, after a split or an election, to be worth acting on. */
+    private static final long MEASURE_NANOS = 400_000_000L;
+
+    private static final double TREND_NANOS = 2e9;
+    /** The lag of a smoothed rate, and the time that it takes to split a range and move its pieces. */
+    private static final double AHEAD_NANOS = 4e9;
     /** A surge is usually still growing, and pieces that are hot again at once split again rather than move. */
     private static final double HEADROOM = 2;
     /** Each cut may shift by one of this many steps per part, to fall on a rounder cell border. */
     private static final int STEPS_PER_PART = 10;
 
     private final Replica replica;
-    private final Policy policy;
     private final Rate writes;
     private final Key[] written = new Key[SAMPLE];
     private final Circle[] searched = new Circle[SAMPLE];
@@ -39,12 +47,18 @@ final class SplitPolicy {
     private long searchCount;
     private Span span;
     private long coolNanos;
+    private long measuringNanos;
+    private long tickNanos;
+    /** Its traffic, smoothed once more. It lags by {@link #TREND_NANOS}, so the gap between the two gives the slope. */
+    private Traffic earlier = Traffic.NONE;
+    /** The heat that it is heading for. */
+    private double forecast;
 
     SplitPolicy(Replica replica) {
         this.replica = replica;
-        this.policy = replica.services().settings().placement();
         this.coolNanos = replica.services().loop().nanos();
         this.writes = new Rate(coolNanos);
+        this.measuringNanos = coolNanos;
         this.span = replica.span();
     }
 
@@ -62,33 +76,48 @@ final class SplitPolicy {
         return writes.perSecond();
     }
 
-    void tick(long nowNanos) {
+    void describe(RangeLoad.Builder load, double readMicros) {
+        load.setWrites((float) writes.perSecond())
+                .setReadMicros((float) readMicros)
+                .setHeat((float) forecast)
+                .setUnmeasured(!isMeasured(replica.services().loop().nanos()));
+    }
+
+    void tick(long nowNanos, double readMicros) {
         writes.update(nowNanos);
         if (!span.equals(replica.span())) {
             span = replica.span();
-            long kept = Arrays.stream(written)
-                    .filter(key -> key != null && span.contains(key))
-                    .count();
-            writes.set(writes.perSecond() * kept / SAMPLE);
-            // Readers' reports of search work take a few seconds to forget the old span.
-            coolNanos = nowNanos + 2 * HOT_FOR_NANOS;
+            writes.restart(nowNanos);
+            measuringNanos = nowNanos;
         }
+        Traffic now = new Traffic(loadWrites(), readMicros);
+        boolean measured = isMeasured(nowNanos);
+        double elapsed = (double) (nowNanos - tickNanos);
+        tickNanos = nowNanos;
+        earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
+        double heat = policy().heat(now.writes(), now.readMicros());
+        double rise = Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros()));
+        forecast = measured && replica.kind() == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
+        if (forecast <= 1) {
+            coolNanos = nowNanos;
+        }
+    }
+
+    private boolean isMeasured(long nowNanos) {
+        return span.equals(replica.span()) && nowNanos - measuringNanos >= MEASURE_NANOS;
     }
 
     /** Where to split now; usually nowhere. */
     List<Key> choose(long nowNanos, double readMicros) {
         RangeState state = replica.state();
-        boolean ground = replica.kind() == RangeKind.GROUND;
-        double size = policy.fullness(replica.kind(), (double) state.items(), (double) state.bytes());
-        double heat = ground ? policy.heat(loadWrites(), readMicros) : 0;
-        if (heat <= 1) {
-            coolNanos = Math.max(coolNanos, nowNanos);
-        }
+        double size = policy().fullness(replica.kind(), (double) state.items(), (double) state.bytes());
         if (size > 1 && state.items() > 1 && replica.use(nowNanos)) {
             replica.services().counters().count(SPLITS_BY_SIZE);
-            return cutItems(ways(size));
+            return cutItems(ways(size, MAX_WAYS));
         }
-        return nowNanos - coolNanos < HOT_FOR_NANOS ? List.of() : byLoad(ways(HEADROOM * heat), nowNanos, readMicros);
+        return nowNanos - coolNanos < HOT_FOR_NANOS
+                ? List.of()
+                : byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros);
     }
 
     /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */
@@ -98,9 +127,9 @@ final class SplitPolicy {
             return List.of();
         }
         coolNanos = nowNanos;
-        int ways = Math.clamp(Math.min(wanted, items / MIN_ITEMS_PER_HOT_PART), 2, MAX_WAYS);
-        double writeHeat = policy.heat(loadWrites(), 0);
-        double readHeat = policy.heat(0, readMicros);
+        int ways = Math.clamp(Math.min(wanted, items / MIN_ITEMS_PER_HOT_PART), 2, MAX_HOT_WAYS);
+        double writeHeat = policy().heat(loadWrites(), 0);
+        double readHeat = policy().heat(0, readMicros);
         List<Key> keys = new ArrayList<>();
         addInside(Arrays.stream(written).filter(Objects::nonNull), writeHeat / Math.max(writeHeat, readHeat), keys);
         addInside(
@@ -116,6 +145,10 @@ final class SplitPolicy {
         return cuts;
     }
 
+    private Policy policy() {
+        return replica.replicas().strain.policy();
+    }
+
     private double loadWrites() {
         return replica.replicas().importing() ? 0 : writes.perSecond();
     }
@@ -124,8 +157,8 @@ final class SplitPolicy {
         sample.limit(Math.round(share * SAMPLE)).filter(span::contains).forEach(keys::add);
     }
 
-    private static int ways(double excess) {
-        return Math.clamp((long) Math.ceil(excess * 1.5), 2, MAX_WAYS);
+    private static int ways(double excess, int most) {
+        return Math.clamp((long) Math.ceil(excess * 1.5), 2, most);
     }
 
     private List<Key> cutItems(int ways) {

@@ -77,6 +77,10 @@ public final class RoutingCheck {
             }
             case MAP_REPLY -> announce(message.getMapReply().getRangesList());
             case QUERY_REPLY -> announce(message.getQueryReply().getHintsList());
+            case FETCH_REPLY ->
+                message.getFetchReply()
+                        .getResultsList()
+                        .forEach(result -> announce(result.getFailure().getHintsList()));
             case FAILURE -> announce(message.getFailure().getHintsList());
             default -> {}
         }

@@ -1,0 +1,30 @@
+package dev.meander.net;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.function.DoubleSupplier;
+
+/**
+ * How much of one core is not to be had for the calling thread: its own use, or more if the machine has less than the
+ * rest idle. On a small machine the network and the disk can take several times what the thread does.
+ */
+final class BusyMeter implements DoubleSupplier {
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final OperatingSystemMXBean machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final int cores = Runtime.getRuntime().availableProcessors();
+    private long wallNanos = System.nanoTime();
+    private long cpuNanos = threads.getCurrentThreadCpuTime();
+
+    @Override
+    public double getAsDouble() {
+        long wall = System.nanoTime();
+        long cpu = threads.getCurrentThreadCpuTime();
+        double own = (double) (cpu - cpuNanos) / Math.max(1, wall - wallNanos);
+        wallNanos = wall;
+        cpuNanos = cpu;
+        // Reading the machine's load is dear, and with more cores it seldom matters. It is NaN or negative if unknown.
+        double load = cores <= 2 ? machine.getCpuLoad() : 0;
+        return Math.min(1, Math.max(own, load > 0 ? 1 - cores * (1 - load) : 0));
+    }
+}

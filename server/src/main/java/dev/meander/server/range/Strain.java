@@ -1,0 +1,92 @@
+package dev.meander.server.range;
+
+import dev.meander.placement.Policy;
+import dev.meander.placement.Traffic;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import java.util.function.DoubleSupplier;
+
+/**
+ * How near this server is to saturation, and from that how much work it can do. The limits of load in the settings
+ * suit a fast core, and a server that proves slower lowers them in proportion.
+ */
+public final class Strain {
+    /** The estimated work, in microseconds a second, that fills a fast core. Estimates leave out the fixed costs. */
+    private static final double FULL_WORK = 400_000;
+    /** With less work, or with more time to spare, fixed costs would make any server look slow. */
+    private static final double LEAST_WORK = 10_000;
+
+    private static final double LEAST_BUSY = 0.5;
+    private static final double LEAST_SPEED = 1.0 / 8;
+    private static final long PERIOD_NANOS = 500_000_000;
+    private static final long LATE_NANOS = 3_000_000;
+    private static final double FALL_PER_PERIOD = 0.5;
+    private static final double RISE_PER_PERIOD = 0.03;
+    private static final double LATE_PER_TICK = 0.1;
+
+    private final Replicas replicas;
+    private final Services services;
+    private final DoubleSupplier meter;
+    private final Policy configured;
+    private Policy policy;
+    private long tickNanos;
+    private long periodNanos;
+    /** Of recent ticks. It shows a loop that waits for its core, which its own processor time does not. */
+    private double lateShare;
+
+    private double busy;
+    private double speed = 1;
+
+    Strain(Replicas replicas) {
+        this.replicas = replicas;
+        this.services = replicas.services;
+        this.meter = services.loop().busyMeter();
+        this.configured = services.settings().placement();
+        this.policy = configured;
+        this.tickNanos = services.loop().nanos();
+        this.periodNanos = tickNanos;
+    }
+
+    /** From 0 to 1. */
+    public double busy() {
+        return busy;
+    }
+
+    /** The work that fills this server, as a share of what fills a fast one. At most 1. */
+    public double speed() {
+        return speed;
+    }
+
+    Policy policy() {
+        return policy;
+    }
+
+    void tick(long nowNanos) {
+        boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
+        lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
+        tickNanos = nowNanos;
+        if (nowNanos - periodNanos >= PERIOD_NANOS) {
+            periodNanos = nowNanos;
+            busy = Math.max(meter.getAsDouble(), lateShare);
+            double shown = shownSpeed();
+            speed += (shown - speed) * (shown < speed ? FALL_PER_PERIOD : RISE_PER_PERIOD);
+            policy = configured.atSpeed(speed);
+        }
+    }
+
+    private double shownSpeed() {
+        // Where every server holds every range, smaller pieces relieve nobody.
+        if (busy < LEAST_BUSY || services.map().servers().size() <= Policy.COPIES) {
+            return 1;
+        }
+        double work = 0;
+        for (Replica replica : replicas.all()) {
+            // The writes that it leads stand for those that it follows too.
+            double writes = replica.leadership()
+                    .map(leader -> leader.splitPolicy.writesPerSecond())
+                    .orElse(0.0);
+            work += new Traffic(writes, replica.reader.readMicros.perSecond()).totalWork();
+        }
+        return work < LEAST_WORK ? 1 : Math.clamp(work / busy / FULL_WORK, LEAST_SPEED, 1);
+    }
+}
