@@ -2,6 +2,7 @@ package dev.meander.raft;
 
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RaftMessage;
+import java.util.ArrayDeque;
 
 /**
  * Follows one leader for one term. Appends and heartbeats both name the entry that they follow, so a heartbeat finds a
@@ -19,6 +20,9 @@ final class Follower {
     private long acknowledged;
     private boolean owesAcknowledgement;
     private long leaderCommit;
+    /** What the leader has synced, and holds enough with this replica to commit. */
+    private final ArrayDeque<Long> offers = new ArrayDeque<>();
+
     private long round;
 
     Follower(long leader, Log log, Ledger ledger, Outbox outbox) {
@@ -56,8 +60,18 @@ final class Follower {
         }
         if (accepted) {
             owesAcknowledgement = true;
+            if (append.getSynced() > log.commit()) {
+                offers.add(append.getSynced());
+                commitWhatBothSynced();
+            }
         } else {
             reject(append, outbox.queue(RaftMessage.Type.APPEND_REPLY, leader));
+        }
+    }
+
+    void commitWhatBothSynced() {
+        while (!offers.isEmpty() && offers.element() <= Math.max(synced(), log.commit())) {
+            log.commitTo(offers.remove());
         }
     }
 

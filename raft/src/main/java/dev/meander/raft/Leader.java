@@ -19,7 +19,10 @@ final class Leader {
     private final long termStart;
     private Progress[] followers = {};
     private long tick;
-    private boolean heartbeatDue;
+    private boolean syncFirst;
+    /** The end of the log at the last tick. No entry waits longer than that for the leader's own sync. */
+    private long lastAtTick;
+
     private long round;
     private long confirmed;
     private @Nullable Progress successor;
@@ -83,7 +86,7 @@ final class Leader {
         Progress follower = find(replica);
         if (follower != null && index > follower.match()) {
             follower.probeFrom(Math.min(index, log.last()));
-            heartbeatDue = true;
+            follower.heartbeatDue = true;
         }
     }
 
@@ -98,7 +101,6 @@ final class Leader {
 
     long confirm() {
         round++;
-        heartbeatDue = true;
         countRounds();
         return round;
     }
@@ -114,7 +116,10 @@ final class Leader {
 
     void tick() {
         tick++;
-        heartbeatDue = true;
+        lastAtTick = log.last();
+        for (Progress follower : followers) {
+            follower.heartbeatDue = true;
+        }
         handOverDue = true;
         if (successor != null && tick >= transferDeadline) {
             successor = null;
@@ -125,6 +130,24 @@ final class Leader {
         LongPredicate activeOrNew = replica ->
                 tick - valueOf(replica, tick, each -> Math.max(each.heardTick, each.addedTick)) < electionTicks;
         finished |= !log.quorum().agrees(activeOrNew);
+    }
+
+    void heard(long replica, long ticksAgo) {
+        Progress follower = find(replica);
+        if (follower != null) {
+            follower.heardTick = tick - ticksAgo;
+        }
+    }
+
+    void spareHeartbeat(long replica) {
+        Progress follower = find(replica);
+        if (follower != null && !follower.probing()) {
+            follower.heartbeatDue = false;
+        }
+    }
+
+    void setSyncFirst(boolean syncFirst) {
+        this.syncFirst = syncFirst;
     }
 
     void onReply(RaftMessage reply) {
@@ -159,17 +182,23 @@ final class Leader {
     }
 
     void flush(Output output) {
+        long sendable = syncFirst ? Math.max(ledger.durable(), Math.max(lastAtTick, termStart)) : log.last();
         for (Progress follower : followers) {
-            while (follower.previous() >= log.base() && follower.previous() < log.last() && follower.mayAppend()) {
-                sendEntries(follower, output);
+            while (follower.previous() >= log.base() && follower.previous() < sendable && follower.mayAppend()) {
+                sendEntries(follower, sendable, output);
             }
-            if (heartbeatDue) {
-                output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT).setRound(round));
-            } else if (follower.commitSent < log.commit() && !follower.probing() && follower.previous() >= log.base()) {
-                output.send(messageTo(follower, RaftMessage.Type.APPEND));
+            boolean owesCommit = follower.commitSent < log.commit();
+            boolean awaitsCommit = owesCommit && follower.offered < log.commit();
+            if (follower.heartbeatDue || follower.roundSent < round) {
+                output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT)
+                        .setRound(round)
+                        .setUnhurried(!awaitsCommit && follower.roundSent == round && !follower.probing()));
+                follower.heartbeatDue = false;
+                follower.roundSent = round;
+            } else if (owesCommit && !follower.probing() && follower.previous() >= log.base()) {
+                output.send(messageTo(follower, RaftMessage.Type.APPEND).setUnhurried(!awaitsCommit));
             }
         }
-        heartbeatDue = false;
         if (successor != null && handOverDue && successor.match() == log.last()) {
             handOverDue = false;
             finished |= retiring;
@@ -178,14 +207,22 @@ final class Leader {
         }
     }
 
-    private void sendEntries(Progress follower, Output output) {
+    private void sendEntries(Progress follower, long last, Output output) {
         RaftMessage.Builder append = messageTo(follower, RaftMessage.Type.APPEND);
         long after = follower.previous();
         long index = after;
         do {
             append.addEntries(log.entry(++index));
-        } while (index < log.last() && log.bytes(after, index + 1) <= MAX_APPEND_BYTES);
+        } while (index < last && log.bytes(after, index + 1) <= MAX_APPEND_BYTES);
         follower.sent(index, log.bytes(after, index));
+        long synced = Math.min(index, ledger.durable());
+        // An earlier term's entry may be on a majority and still be overwritten.
+        if (syncFirst
+                && synced >= termStart
+                && log.quorum().agrees(voter -> voter == self || voter == follower.replica)) {
+            follower.offered = synced;
+            append.setSynced(synced);
+        }
         output.send(append);
     }
 
@@ -221,7 +258,7 @@ final class Leader {
                 .filter(replica -> replica != self)
                 .map(replica -> {
                     Progress known = find(replica);
-                    return known != null ? known : new Progress(replica, previousOfNew, tick);
+                    return known != null ? known : new Progress(replica, previousOfNew, tick, round);
                 })
                 .toArray(Progress[]::new);
     }

@@ -17,7 +17,12 @@ final class Progress {
     final long addedTick;
     long heardTick = NEVER;
     long round;
+    long roundSent;
     long commitSent;
+    /** Up to here it has been told that its own sync commits. */
+    long offered;
+
+    boolean heartbeatDue;
 
     private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
@@ -26,7 +31,8 @@ final class Progress {
     private boolean probing = true;
     private boolean probeSent;
 
-    Progress(long replica, long previous, long tick) {
+    Progress(long replica, long previous, long tick, long roundSent) {
+        this.roundSent = roundSent;
         this.replica = replica;
         this.previous = previous;
         addedTick = tick;
@@ -85,6 +91,7 @@ final class Progress {
         probing = true;
         probeSent = false;
         commitSent = 0;
+        offered = 0;
         inFlight.clear();
         inFlightBytes = 0;
     }

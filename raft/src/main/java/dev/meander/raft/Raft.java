@@ -6,6 +6,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class Raft {
     private @Nullable Follower following;
     private @Nullable Election election;
 
+    private int timeoutTicks;
     private int ticksToCampaign;
     // While positive, a leader is presumed alive and no vote is granted.
     private int loyalTicks;
@@ -79,6 +81,36 @@ public final class Raft {
         }
     }
 
+    /**
+     * Says when a follower, or the leader, last showed that it is in this term and role. An owner that can tell so
+     * without Raft's messages may then skip ticks and spare heartbeats. Nothing's safety rests on it.
+     */
+    public void heard(long replica, int ticksAgo) {
+        if (leading != null) {
+            leading.heard(replica, ticksAgo);
+        } else if (replica == leader()) {
+            loyalTicks = Math.max(0, electionTicks - ticksAgo);
+            ticksToCampaign = timeoutTicks - ticksAgo;
+        }
+    }
+
+    /** Takes back the heartbeat that the last tick made due, unless the follower's place in the log is unknown. */
+    public void spareHeartbeat(long replica) {
+        if (leading != null) {
+            leading.spareHeartbeat(replica);
+        }
+    }
+
+    /**
+     * While set, a leader syncs entries before it sends them, and says so. A follower that is a quorum with it then
+     * commits them by its own sync, maybe before the leader knows. It trades a sync for a round trip.
+     */
+    public void setSyncFirst(boolean syncFirst) {
+        if (leading != null) {
+            leading.setSyncFirst(syncFirst);
+        }
+    }
+
     public void step(RaftMessage message) {
         switch (message.getType()) {
             case PRE_VOTE -> onPreVote(message);
@@ -122,6 +154,8 @@ public final class Raft {
         ledger.persisted(token);
         if (leading != null) {
             leading.advanceCommit();
+        } else if (following != null) {
+            following.commitWhatBothSynced();
         } else if (election != null) {
             advanceIfWon(election);
         }
@@ -211,6 +245,11 @@ public final class Raft {
         return log.quorum().agrees(voter -> voter == self || voter == replica);
     }
 
+    /** The highest value that a quorum of the voters has reached, or 0. */
+    public long reachedByQuorum(LongUnaryOperator value) {
+        return log.quorum().reached(value);
+    }
+
     public boolean isLeader() {
         return leading != null;
     }
@@ -251,6 +290,11 @@ public final class Raft {
 
     public Members members() {
         return log.quorum().members();
+    }
+
+    /** Whether it is a voter or a learner. */
+    public boolean isMember(long replica) {
+        return log.quorum().isVoter(replica) || members().getLearnersList().contains(replica);
     }
 
     /** The index of this leader's opening entry, or 0 if this replica does not lead. */
@@ -413,6 +457,7 @@ public final class Raft {
     }
 
     private void resetTimer() {
-        ticksToCampaign = electionTicks + random.nextInt(electionTicks / 2 + 1);
+        timeoutTicks = electionTicks + random.nextInt(electionTicks / 2 + 1);
+        ticksToCampaign = timeoutTicks;
     }
 }

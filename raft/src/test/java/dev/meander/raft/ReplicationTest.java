@@ -184,4 +184,36 @@ class ReplicationTest {
                 .addEntries(LogEntry.newBuilder().setTerm(entryTerm))
                 .build();
     }
+
+    @Test
+    void aFollowerCommitsByItselfOnlyWhatBothItAndItsLeaderHaveSynced() {
+        Group group = Group.led(3, Group.voters(1, 2, 3));
+        group.raft(1).setSyncFirst(true);
+        group.drop = message -> message.getTo() != 2;
+        group.replica(1).diskStalled = true;
+        long late = group.write(1);
+        assertThat(group.raft(2).lastIndex()).isLessThan(late);
+        group.tick(1);
+        assertThat(group.raft(2).lastIndex()).isEqualTo(late);
+        assertThat(group.raft(2).commit()).isLessThan(late);
+
+        group.replica(1).diskStalled = false;
+        group.replica(2).diskStalled = true;
+        long index = group.write(1);
+        assertThat(group.raft(2).commit()).isLessThan(late);
+        group.replica(2).diskStalled = false;
+        group.settle();
+        assertThat(group.raft(2).commit()).isEqualTo(index);
+        assertThat(group.raft(1).commit()).isLessThan(late);
+    }
+
+    @Test
+    void aFollowerThatIsNoQuorumWithItsLeaderWaitsToBeToldOfACommit() {
+        Group group = Group.led(5, Group.voters(1, 2, 3, 4, 5));
+        group.raft(1).setSyncFirst(true);
+        group.isolate(1, 2);
+        long index = group.write(1);
+        assertThat(group.raft(2).lastIndex()).isEqualTo(index);
+        assertThat(group.raft(2).commit()).isLessThan(index);
+    }
 }

@@ -44,6 +44,7 @@ final class Simulation {
     private final double campaigns;
     private final double changes;
     private final double syncs;
+    private final double syncFirst;
     private boolean faulty = true;
     private long now;
     private long scheduled;
@@ -58,6 +59,7 @@ final class Simulation {
         campaigns = oneOf(0, 0.002, 0.02);
         changes = oneOf(0, 0.02, 0.3);
         syncs = oneOf(0.1, 0.4, 1);
+        syncFirst = oneOf(0, 0.5, 1);
         for (long id = 1; id <= SIZE; id++) {
             replicas.add(new Replica(id, Group.voters(1, 2, 3), random, this::send));
         }
@@ -130,6 +132,7 @@ final class Simulation {
             lead(replica);
         }
         if (!faulty || chance(0.8)) {
+            raft.setSyncFirst(chance(syncFirst));
             raft.flush(replica);
         }
         boolean syncing = true;
@@ -141,7 +144,10 @@ final class Simulation {
             long first = hashAtIndex.computeIfAbsent(applied.index(), index -> applied.hash());
             require(first == applied.hash(), "replicas diverged");
         }
-        committed = Math.max(committed, raft.commit());
+        // A follower that commits by its own sync is ahead of its leader, and no writer has been told yet.
+        if (syncFirst == 0 || raft.isLeader()) {
+            committed = Math.max(committed, raft.commit());
+        }
     }
 
     private void lead(Replica replica) {

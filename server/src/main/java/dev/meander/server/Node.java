@@ -26,6 +26,7 @@ import dev.meander.server.home.HomeState;
 import dev.meander.server.home.LocateService;
 import dev.meander.server.home.WriteService;
 import dev.meander.server.range.RangeState;
+import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.SavedState;
 import dev.meander.storage.Disk;
@@ -33,6 +34,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.RangeMeta;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -130,6 +132,11 @@ public final class Node {
         Map<Long, Long> applied = new TreeMap<>();
         replicas.all().forEach(replica -> applied.put(replica.id(), replica.applied()));
         return applied;
+    }
+
+    /** For a check from outside. */
+    public Collection<Replica> groundReplicas() {
+        return replicas.overlapping(Span.GROUND);
     }
 
     private void awaitHandOver(long deadlineNanos, Runnable done) {

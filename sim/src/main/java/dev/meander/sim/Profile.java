@@ -75,7 +75,7 @@ record Profile(
                 new Bend(Setting.RANGE_MAX_ITEMS, 0.8, 6, 100),
                 new Bend(Setting.RANGE_HOT_WRITES, 0.3, 2, 50),
                 new Bend(Setting.FOLLOWER_READS, 0.2, 0, 0),
-                new Bend(Setting.ELECTION_TICKS, 0.3, 3, 10),
+                new Bend(Setting.ELECTION_TICKS, 0.6, 3, 10),
                 new Bend(Setting.LOG_KEEP_BYTES, 0.6, 1, 20_000),
                 new Bend(Setting.LEASE_MS, 0.5, 400, 3000),
                 new Bend(Setting.RETENTION_MS, 0.8, 1000, 8000),

@@ -7,6 +7,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.cluster.Aftermath;
+import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.cluster.RoutingCheck;
@@ -83,6 +84,8 @@ public final class Simulation {
                 profile.settings().containsKey(Setting.MEMORY_MB.key));
         Meddler meddler = new Meddler(cluster, profile.orders(), workload::groundKey, profile.orderGapNanos());
         Nemesis nemesis = new Nemesis(cluster, meddler, workload.towns(), profile.longestFaultNanos());
+        LeaseCheck leases = new LeaseCheck(cluster);
+        leases.start();
         workload.start();
         meddler.start();
         for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {
@@ -95,6 +98,7 @@ public final class Simulation {
         workload.stop();
         meddler.stop();
         nemesis.repairAll();
+        leases.stop();
         world.trace(() -> "FAULTS END");
         new Aftermath(cluster, routing).check(workload.towns());
     }

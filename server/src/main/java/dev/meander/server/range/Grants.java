@@ -13,6 +13,7 @@ import dev.meander.wire.ReaderReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +24,24 @@ import org.slf4j.LoggerFactory;
 final class Grants {
     private static final Logger LOG = LoggerFactory.getLogger(Grants.class);
     /** Monotonic clocks may differ in rate by this much. */
-    private static final double DRIFT = 1.05;
+    static final double DRIFT = 1.05;
 
-    private static final int LAG_TICKS = 4;
+    private static final int LAG_TICKS = 6;
     private static final long READMIT_NANOS = 2_000_000_000L;
 
-    private record Issued(long index, long endNanos) {}
+    /** With a pledge it stands, and is renewed whenever the holder's server is heard. */
+    private record Issued(
+            long index, long askedNanos, @Nullable Pledge pledge) {
+        long renewedNanos() {
+            return pledge == null ? askedNanos : Math.max(askedNanos, pledge.backedNanos);
+        }
+
+        void revoke() {
+            if (pledge != null) {
+                pledge.broken = true;
+            }
+        }
+    }
 
     private static final class Holder {
         final long replica;
@@ -40,15 +53,23 @@ final class Grants {
 
         long readmitNanos;
         float readMicros;
+        long reportedNanos;
 
         Holder(long replica) {
             this.replica = replica;
+        }
+
+        long lastAskedNanos() {
+            return issued.isEmpty() || issued.getLast().pledge == null
+                    ? askedNanos
+                    : Math.max(askedNanos, issued.getLast().renewedNanos());
         }
     }
 
     private final Replica replica;
     private final Services services;
     private final long termNanos;
+    private final long electedNanos;
     private final List<Holder> holders = new ArrayList<>();
     private final ArrayDeque<Long> recentCommits = new ArrayDeque<>();
 
@@ -57,8 +78,9 @@ final class Grants {
         this.replica = replica;
         this.services = replica.services();
         this.termNanos = (long) (replica.leaseNanos() * DRIFT);
+        this.electedNanos = electedNanos;
         for (long reader : replica.descriptor().getReadersList()) {
-            holder(reader).issued.add(new Issued(0, electedNanos + termNanos));
+            holder(reader).issued.add(new Issued(0, replica.contacts.backedNanos(), null));
         }
     }
 
@@ -69,11 +91,12 @@ final class Grants {
         if (report.getReleasedAt() == replica.descriptor().getGeneration()) {
             holder.issued.clear();
         }
+        holder.readMicros = report.getReadMicros();
+        holder.reportedNanos = services.loop().nanos();
         if (report.getTicket() == 0) {
             return;
         }
-        holder.askedNanos = services.loop().nanos();
-        holder.readMicros = report.getReadMicros();
+        holder.askedNanos = holder.reportedNanos;
         // An ask made in this term is itself a vote of confidence, and in a group of three that is a majority.
         if (replica.raft().isQuorumWith(holder.replica)) {
             grant(holder, report.getTicket());
@@ -83,21 +106,46 @@ final class Grants {
         }
     }
 
+    boolean grantLeader() {
+        Holder holder = holder(replica.self());
+        holder.askedNanos = services.loop().nanos();
+        boolean may = mayHold(holder);
+        if (may) {
+            holder.issued.clear();
+            holder.issued.add(new Issued(replica.raft().commit(), holder.askedNanos, null));
+        }
+        return may;
+    }
+
+    private boolean mayHold(Holder holder) {
+        return !holder.barred
+                && wanted(holder)
+                && replica.descriptor().getReadersList().contains(holder.replica);
+    }
+
     private void grant(Holder holder, long ticket) {
-        if (holder.barred
-                || !wanted(holder)
-                || !replica.descriptor().getReadersList().contains(holder.replica)) {
+        if (!mayHold(holder)) {
             return;
         }
+        boolean stands = holder.replica != replica.self()
+                && replica.raft().isQuorumWith(holder.replica)
+                && replica.leadership().filter(Leadership::isSteady).isPresent();
+        Pledge pledge = stands ? replica.contacts.pledgeTo(holder.replica) : null;
         long index = replica.raft().commit();
-        holder.issued.add(new Issued(index, services.loop().nanos() + termNanos));
+        Issued last = holder.issued.peekLast();
+        // A grant that stands is never dropped from the head of the queue, so it must not grow behind one.
+        boolean again = last != null && last.pledge != null && !last.pledge.broken;
+        Issued oldest = again ? holder.issued.removeLast() : new Issued(index, 0, pledge);
+        holder.issued.add(new Issued(oldest.index, services.loop().nanos(), oldest.pledge));
         replica.peers()
                 .to(Ids.nodeOf(holder.replica))
                 .addGrants(Grant.newBuilder()
                         .setRange(replica.id())
                         .setTo(holder.replica)
                         .setTicket(ticket)
-                        .setIndex(index));
+                        .setIndex(index)
+                        .setTerm(replica.raft().term())
+                        .setEpoch(pledge == null ? 0 : pledge.epoch));
     }
 
     /** The highest index that no replica can answer without. */
@@ -119,8 +167,12 @@ final class Grants {
         }
         long before = complete();
         for (Holder holder : holders) {
-            while (!holder.issued.isEmpty() && holder.issued.element().endNanos <= nowNanos) {
-                holder.issued.remove();
+            if (!holder.issued.isEmpty() && !wanted(holder)) {
+                holder.issued.getLast().revoke();
+            }
+            while (!holder.issued.isEmpty() && holder.issued.element().renewedNanos() + termNanos <= nowNanos) {
+                // Or the holder's next batch would revive it.
+                holder.issued.remove().revoke();
             }
         }
         holders.removeIf(holder -> holder.issued.isEmpty() && !Wire.isMember(replica.descriptor(), holder.replica));
@@ -136,8 +188,11 @@ final class Grants {
         boolean changed = false;
         for (Holder holder : holders) {
             boolean listed = range.getReadersList().contains(holder.replica);
-            boolean fit = wanted(holder) && nowNanos - holder.askedNanos < termNanos;
-            boolean reads = listed ? fit || !holder.issued.isEmpty() : fit && nowNanos >= holder.readmitNanos;
+            boolean fit = wanted(holder) && nowNanos - holder.lastAskedNanos() < termNanos;
+            // The grants that a leader inherits may be over before their holders have had time to ask it.
+            boolean unheard = holder.reportedNanos == 0 && nowNanos - electedNanos < termNanos;
+            boolean reads =
+                    listed ? fit || unheard || !holder.issued.isEmpty() : fit && nowNanos >= holder.readmitNanos;
             holder.barred = !reads;
             changed |= reads != listed;
             if (reads) {
@@ -162,7 +217,7 @@ final class Grants {
     double readMicros(long nowNanos) {
         double sum = 0;
         for (Holder holder : holders) {
-            sum += nowNanos - holder.askedNanos < termNanos ? holder.readMicros : 0;
+            sum += nowNanos - holder.reportedNanos < termNanos ? holder.readMicros : 0;
         }
         return sum;
     }

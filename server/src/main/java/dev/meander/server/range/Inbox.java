@@ -41,7 +41,7 @@ final class Inbox {
         for (Grant grant : batch.getGrantsList()) {
             Replica replica = replicas.get(grant.getRange());
             if (replica != null && replica.self() == grant.getTo()) {
-                replica.reader.receive(grant);
+                replica.reader.receive(grant, replicas.peers.get(batch.getFrom()));
             }
         }
         for (RangeHint hint : batch.getHintsList()) {

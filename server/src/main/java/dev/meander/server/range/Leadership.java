@@ -193,6 +193,8 @@ public final class Leadership {
     }
 
     void reshape(Command command) {
+        // A standing grant would outlive the descriptor that it was made for.
+        replica.contacts.breakPledges();
         if (propose(command, result -> {}, () -> {})) {
             reshapeIndex = raft.lastIndex();
             freezeIndex = command.getRedescribe().getFrozenInto() != 0 ? reshapeIndex : freezeIndex;
@@ -200,6 +202,7 @@ public final class Leadership {
     }
 
     void changeMembers(Members.Builder members) {
+        replica.contacts.breakPledges();
         reshapeIndex = Math.max(reshapeIndex, raft.proposeMembers(members.build()));
         replica.wake();
     }
@@ -212,6 +215,11 @@ public final class Leadership {
         replica.wake();
     }
 
+    /** Whether this replica may now renew its own lease. If so, that is accounted for. */
+    boolean grantItself() {
+        return grants.grantLeader();
+    }
+
     double readMicros() {
         return grants.readMicros(replica.services().loop().nanos());
     }
@@ -222,7 +230,7 @@ public final class Leadership {
         splitPolicy.tick(nowNanos, grants.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
-        if (!replica.replicas().persistence.hasRoom() || replica.peers().isStopping()) {
+        if (replica.peers().shouldHandOver()) {
             handOver(0);
         } else if (isSteady()) {
             split(splitPolicy.choose(nowNanos, grants.readMicros(nowNanos)));

@@ -3,6 +3,7 @@ package dev.meander.server.range;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
+import dev.meander.server.range.Peers.Urgency;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 
@@ -15,6 +16,13 @@ final class Outlet implements Output {
     private final Persistence persistence;
     /** A synced write of entries that Raft has yet to be told of, or 0. */
     private long withheldToken;
+    /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
+    private long promptFollower;
+    /** As a follower: the leader waits for the reply to a heartbeat, or for the log to be synced up to here. */
+    private boolean replyAwaited;
+
+    private long awaitedIndex;
+    private boolean frugal;
 
     Outlet(Replica replica) {
         this.replica = replica;
@@ -22,27 +30,81 @@ final class Outlet implements Output {
         this.persistence = replica.replicas().persistence;
     }
 
+    void received(RaftMessage message) {
+        if (message.getUnhurried()) {
+            return;
+        }
+        if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+            replyAwaited = true;
+        } else if (message.getEntriesCount() > 0) {
+            awaitedIndex = Math.max(awaitedIndex, message.getIndex() + message.getEntriesCount());
+        }
+    }
+
+    void flush() {
+        // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
+        frugal = raft.isLeader()
+                && replica.replicas().pacer.isFrugal()
+                && replica.leadership().filter(Leadership::isSteady).isPresent();
+        raft.setSyncFirst(frugal && replica.kind() == RangeKind.GROUND);
+        raft.flush(this);
+    }
+
     @Override
     public void send(RaftMessage.Builder message) {
         if (raft.isLeader()) {
             message.setComplete(replica.complete()).setLogBase(raft.baseIndex());
         }
-        // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
-        boolean commitNotice = message.getType() == RaftMessage.Type.APPEND && message.getEntriesCount() == 0;
-        replica.peers().send(message.build(), replica.kind() != RangeKind.HOME || !commitNotice);
+        replica.contacts.stamp(message);
+        Urgency urgency = message.getRejected() ? Urgency.ROUND : urgency(message);
+        replica.peers().send(message.setUnhurried(urgency != Urgency.ROUND).build(), urgency);
+    }
+
+    private Urgency urgency(RaftMessage.Builder message) {
+        return switch (message.getType()) {
+            case APPEND -> {
+                if (message.getEntriesCount() > 0) {
+                    yield frugal && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
+                            ? Urgency.TICK
+                            : Urgency.ROUND;
+                }
+                // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
+                yield replica.kind() == RangeKind.HOME || message.getUnhurried() ? Urgency.BEAT : Urgency.ROUND;
+            }
+            case APPEND_REPLY -> {
+                boolean awaited = awaitedIndex != 0;
+                awaitedIndex = message.getIndex() < awaitedIndex ? awaitedIndex : 0;
+                yield awaited ? Urgency.ROUND : Urgency.TICK;
+            }
+            case HEARTBEAT -> message.getUnhurried() ? Urgency.BEAT : Urgency.ROUND;
+            case HEARTBEAT_REPLY -> {
+                boolean awaited = replyAwaited;
+                replyAwaited = false;
+                yield awaited ? Urgency.ROUND : Urgency.BEAT;
+            }
+            default -> Urgency.ROUND;
+        };
+    }
+
+    /** The other follower takes over as soon as it is ahead, which its batches let it be within two ticks. */
+    private boolean isPrompt(long follower) {
+        if (raft.match(follower) > raft.match(promptFollower)) {
+            promptFollower = follower;
+        }
+        return follower == promptFollower || !raft.isQuorumWith(promptFollower);
     }
 
     @Override
     public void persist(RaftState change, long token) {
         boolean hasEntries = change.getEntriesCount() > 0;
-        persistence.log(replica, change, () -> {
+        persistence.log(replica, change, replica.replicas().syncs.watch(() -> {
             if (hasEntries && isBehind()) {
                 withheldToken = token;
             } else {
                 raft.persisted(token);
             }
             replica.wake();
-        });
+        }));
     }
 
     void releaseIfCaughtUp() {

@@ -12,56 +12,57 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** Gathers what all ranges have to say to each other server into one message, and knows who has been heard from. */
+/** Gathers what all ranges have to say to each other server into one message, and sends it when it is due. */
 final class Peers {
     private static final int MAX_BATCH_BYTES = 2 << 20;
-    private static final long RECENT_NANOS = 1_000_000_000L;
     private static final long RECONNECT_NANOS = 3_000_000_000L;
 
-    private static final class Peer {
-        final long node;
-        PeerBatch.@Nullable Builder batch;
-        int batchBytes;
-        boolean waiting;
-        long heardNanos = Long.MIN_VALUE / 2;
-        /** Since when Raft messages to it have gone unanswered, or 0. */
-        long unansweredNanos;
-
-        /** When a Raft message last went to it. */
-        long sharedNanos = Long.MIN_VALUE / 2;
-
-        boolean full;
-        boolean stopping;
-
-        Peer(long node) {
-            this.node = node;
-        }
+    /** When a message leaves, if no other takes it along before. */
+    enum Urgency {
+        ROUND,
+        TICK,
+        BEAT
     }
 
     private final Replicas replicas;
     private final Services services;
+    private final Cadence cadence;
     private final Map<Long, Peer> peers = new HashMap<>();
     private final List<Peer> waiting = new ArrayList<>();
     private boolean stopping;
-    private long tickNanos;
 
     Peers(Replicas replicas) {
         this.replicas = replicas;
         this.services = replicas.services;
+        this.cadence = replicas.cadence;
     }
 
-    /** The batch that will next go to this node, which may be this one. */
+    /** The node may be this one. */
+    Peer get(long node) {
+        Peer peer = peers.get(node);
+        if (peer == null) {
+            peer = new Peer(node, cadence, services.loop().random());
+            peers.put(node, peer);
+        }
+        return peer;
+    }
+
+    /** The batch that will go to this node with the next round. */
     PeerBatch.Builder to(long node) {
-        return batch(peers.computeIfAbsent(node, Peer::new), true);
+        return to(node, Urgency.ROUND);
     }
 
-    private PeerBatch.Builder batch(Peer peer, boolean urgent) {
+    PeerBatch.Builder to(long node, Urgency urgency) {
+        return batch(get(node), urgency);
+    }
+
+    private PeerBatch.Builder batch(Peer peer, Urgency urgency) {
         if (peer.batch == null) {
             peer.batch = PeerBatch.newBuilder();
         }
-        if (urgent && !peer.waiting) {
+        peer.dueOnTick |= urgency == Urgency.TICK;
+        if (urgency == Urgency.ROUND && !peer.waiting) {
             peer.waiting = true;
             waiting.add(peer);
             replicas.flushSoon();
@@ -69,14 +70,10 @@ final class Peers {
         return peer.batch;
     }
 
-    /** A message that is not urgent goes with the next that is, or on the next tick. */
-    void send(RaftMessage message, boolean urgent) {
-        Peer peer = peers.computeIfAbsent(Ids.nodeOf(message.getTo()), Peer::new);
-        batch(peer, urgent).addRaft(message);
-        peer.sharedNanos = tickNanos;
-        if (peer.unansweredNanos == 0) {
-            peer.unansweredNanos = services.loop().nanos();
-        }
+    void send(RaftMessage message, Urgency urgency) {
+        Peer peer = get(Ids.nodeOf(message.getTo()));
+        batch(peer, urgency).addRaft(message);
+        peer.share(replicas.ticks());
         peer.batchBytes += message.getSerializedSize();
         if (peer.batchBytes > MAX_BATCH_BYTES) {
             transmit(peer);
@@ -88,11 +85,12 @@ final class Peers {
         if (batch.getTo() != services.node() || !replicas.witness.admit(batch)) {
             return false;
         }
-        Peer peer = peers.computeIfAbsent(batch.getFrom(), Peer::new);
-        peer.heardNanos = services.loop().nanos();
-        peer.unansweredNanos = 0;
-        peer.full = batch.getDiskFull();
-        peer.stopping = batch.getStopping();
+        long now = services.loop().nanos();
+        long echoNanos = batch.getEchoBoot() == replicas.witness.boot() ? batch.getEchoNanos() : 0;
+        if (echoNanos != 0) {
+            replicas.pacer.echoed(now - echoNanos, batch.getHeldNanos());
+        }
+        get(batch.getFrom()).heard(batch, echoNanos, now, replicas.ticks());
         return true;
     }
 
@@ -106,22 +104,25 @@ final class Peers {
         return node == services.node() ? stopping : peer != null && peer.stopping;
     }
 
-    boolean isStopping() {
-        return stopping;
-    }
-
     void beginStopping() {
         stopping = true;
     }
 
-    /** Whether the node is in touch, has room and means to stay. */
+    /** Whether this server should give up the ranges that it leads. */
+    boolean shouldHandOver() {
+        return stopping || !replicas.persistence.hasRoom() || replicas.syncs.isStuck();
+    }
+
+    /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
     boolean canLead(long node) {
         Peer peer = peers.get(node);
+        long tick = replicas.ticks();
         return node == services.node()
                 || (peer != null
                         && !peer.full
                         && !peer.stopping
-                        && services.loop().nanos() - peer.heardNanos < RECENT_NANOS);
+                        && !(peer.diskSlow && replicas.syncs.isStuck())
+                        && tick - peer.heardTick < cadence.election() + peer.lateTicks(tick));
     }
 
     /** False if there was nothing to deliver. */
@@ -144,38 +145,48 @@ final class Peers {
         waiting.clear();
     }
 
-    /** Sends every server that shares a range a sign of life, and returns whether all of those are sending theirs. */
+    /** Sends what is due, and a sign of life where nothing else has gone. Returns whether idle replicas may rest. */
     boolean tick(long nowNanos) {
-        tickNanos = nowNanos;
-        long silenceNanos = services.settings().nanos(Setting.TICK_MS) * 3 / 2;
-        boolean allHeard = true;
+        long tick = replicas.ticks();
+        long tickNanos = services.settings().nanos(Setting.TICK_MS);
+        long beatNanos = cadence.beat() * tickNanos - tickNanos / 2;
+        boolean calm = !shouldHandOver();
         for (Peer peer : peers.values()) {
-            if (nowNanos - peer.sharedNanos < 8 * silenceNanos) {
-                to(peer.node);
-                allHeard &= nowNanos - peer.heardNanos < silenceNanos;
+            if (peer.dueOnTick
+                    || ((peer.batch != null || peer.isShared(tick)) && nowNanos - peer.sentNanos >= beatNanos)) {
+                batch(peer, Urgency.ROUND);
             }
-            if (peer.unansweredNanos != 0 && nowNanos - peer.unansweredNanos > RECONNECT_NANOS) {
-                peer.unansweredNanos = 0;
-                String address = services.addressOf(peer.node);
-                // After a partition, a new connection recovers sooner than TCP's backed-off retransmission.
-                if (address != null && nowNanos - peer.heardNanos > 2 * RECONNECT_NANOS) {
-                    services.calls().disconnect(address);
-                }
+            calm &= peer.takeCalm(tick);
+            if (peer.silentTicks(tick) * tickNanos > 2 * RECONNECT_NANOS
+                    && nowNanos - peer.reconnectedNanos > RECONNECT_NANOS) {
+                reconnect(peer, nowNanos);
             }
         }
-        return allHeard;
+        return calm;
+    }
+
+    /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */
+    private void reconnect(Peer peer, long nowNanos) {
+        peer.reconnectedNanos = nowNanos;
+        String address = services.addressOf(peer.node);
+        if (address != null) {
+            services.calls().disconnect(address);
+        }
     }
 
     private void transmit(Peer peer) {
         PeerBatch.Builder batch = peer.batch;
         peer.batch = null;
         peer.batchBytes = 0;
+        peer.dueOnTick = false;
         String address = services.addressOf(peer.node);
         if (batch != null && address != null) {
             batch.setFrom(services.node())
                     .setTo(peer.node)
                     .setDiskFull(!replicas.persistence.hasRoom())
+                    .setDiskSlow(replicas.syncs.isSlow())
                     .setStopping(stopping);
+            peer.sign(batch, services.loop().nanos());
             replicas.witness.sign(batch);
             services.counters().count(PEER_BATCHES);
             services.calls()

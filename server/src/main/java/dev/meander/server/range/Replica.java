@@ -40,6 +40,7 @@ public final class Replica {
     private final Applier applier;
     private final Outlet outlet;
     private final Role role;
+    final Contacts contacts;
     final Reader reader;
     final LogKeeper logKeeper = new LogKeeper(this);
 
@@ -55,7 +56,7 @@ public final class Replica {
     long savedGeneration;
 
     long usedNanos;
-    /** It has a leader and a lease, and its log has stood still since its last tick. */
+    /** Nothing has happened since a tick that found nothing to do, so it needs only a turn now and then. */
     boolean idle;
 
     boolean awake;
@@ -75,8 +76,9 @@ public final class Replica {
                 self,
                 record.getRaft(),
                 descriptor.getMembers(),
-                (int) services.settings().get(Setting.ELECTION_TICKS),
+                replicas.cadence.election(),
                 services.loop().random());
+        this.contacts = new Contacts(this);
         this.reader = new Reader(this);
         this.applier = new Applier(this, record.getRaft().getBaseIndex());
         this.outlet = new Outlet(this);
@@ -128,6 +130,7 @@ public final class Replica {
     }
 
     public void recordRead(Area area, double micros) {
+        idle = false;
         reader.readMicros.add(micros);
         if (area instanceof Circle circle) {
             leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle));
@@ -192,7 +195,7 @@ public final class Replica {
     }
 
     /** How far the log is known to be complete: no replica can answer without it. */
-    long complete() {
+    public long complete() {
         return complete;
     }
 
@@ -230,6 +233,7 @@ public final class Replica {
     }
 
     void wake() {
+        idle = false;
         replicas.wake(this);
     }
 
@@ -239,18 +243,23 @@ public final class Replica {
             return;
         }
         raft.step(message);
+        contacts.received(message);
+        outlet.received(message);
         if (message.getFrom() == raft.leader()) {
             complete = Math.max(complete, message.getComplete());
             leaderLogBase = message.getLogBase();
+            if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+                reader.heartbeat(message);
+            }
         }
         wake();
     }
 
-    void tick(long nowNanos, boolean renewLease) {
-        raft.tick();
+    void tick(long nowNanos) {
+        boolean settled = contacts.tick();
         role.tick(nowNanos);
         if (kind == RangeKind.GROUND) {
-            reader.tick(nowNanos, renewLease);
+            settled &= reader.tick(nowNanos);
         }
         leadership().ifPresent(leader -> leader.tick(nowNanos));
         long dropTo = Math.min(applied(), leaderLogBase);
@@ -260,19 +269,18 @@ public final class Replica {
         } else if (dropTo > raft.baseIndex()) {
             raft.compact(dropTo);
         }
-        state.tidy(replicas.persistence.changes());
-        idle = tickedIndex == applied()
-                && raft.leader() != 0
-                && Leadership.isSteady(descriptor)
-                && (kind != RangeKind.GROUND || reader.lease.remainingNanos(nowNanos) > leaseNanos() / 2);
-        tickedIndex = raft.lastIndex();
+        for (int i = idle ? replicas.cadence.turn() : 1; i > 0; i--) {
+            state.tidy(replicas.persistence.changes());
+        }
         wake();
+        idle = settled && tickedIndex == applied() && tickedIndex == raft.lastIndex();
+        tickedIndex = raft.lastIndex();
     }
 
     /** Does all that the last inputs have made possible. */
     void advance() {
         long now = services.loop().nanos();
-        idle &= tickedIndex == raft.lastIndex() && raft.leader() != 0;
+        contacts.follow();
         role.follow(now);
         applier.applyCommitted(now);
         if (standing != Standing.ACTIVE) {
@@ -284,7 +292,7 @@ public final class Replica {
         if (kind == RangeKind.GROUND) {
             reader.progressed();
         }
-        raft.flush(outlet);
+        outlet.flush();
     }
 
     void describe(RangeDescriptor next) {
@@ -325,7 +333,9 @@ public final class Replica {
         }
     }
 
+    /** Gives up its leadership and its ties. */
     void resign() {
+        contacts.cut();
         role.resign();
     }
 }

@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** All the replicas on one server, which never overlap: their birth, their removal, and their turns to work. */
 public final class Replicas {
-    private static final int RENEWALS_PER_LEASE = 5;
-    private static final int BURST_ROUNDS = 16;
-
     final Services services;
     final RangeState.Factory states;
+    final Cadence cadence;
+    final Syncs syncs;
+    final Pacer pacer;
     final Persistence persistence;
     final Witness witness;
     final Peers peers;
@@ -54,8 +54,6 @@ public final class Replicas {
     private final ArrayDeque<Replica> awake = new ArrayDeque<>();
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
     private boolean flushScheduled;
-    private final long paceNanos;
-    private long pacedUntilNanos;
     private long ticks;
     private boolean importing;
 
@@ -64,7 +62,9 @@ public final class Replicas {
             Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> staleDisk) {
         this.services = services;
         this.states = states;
-        this.paceNanos = services.settings().get(Setting.PACE_MICROS) * 1000;
+        this.cadence = Cadence.of(services.settings());
+        this.syncs = new Syncs(services.loop(), cadence);
+        this.pacer = new Pacer(services.settings().get(Setting.PACE_MICROS) * 1000, syncs);
         this.witness = new Witness(this, disk, saved.node(), staleDisk);
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);
@@ -188,26 +188,19 @@ public final class Replicas {
 
     public void tick() {
         long now = services.loop().nanos();
-        long leaseTicks =
-                services.settings().get(Setting.LEASE_MS) / services.settings().get(Setting.TICK_MS);
-        boolean renew = ticks++
-                        % Math.clamp(
-                                leaseTicks / RENEWALS_PER_LEASE,
-                                1,
-                                services.settings().get(Setting.ELECTION_TICKS) / 2)
-                == 0;
+        boolean turn = ++ticks % cadence.turn() == 0;
         strain.tick(now);
         witness.tick(now);
-        // An idle range needs a turn only to renew its leases, as long as the servers themselves are in touch.
-        boolean mayDoze = peers.tick(now) && !renew;
+        syncs.tick();
+        boolean calm = peers.tick(now);
         for (Replica replica : List.copyOf(all())) {
             if (replica.standing == Standing.UNCONFIRMED && witness.confirms(replica)) {
                 activate(replica);
             }
-            if (replica.standing == Standing.ACTIVE && !(mayDoze && replica.idle)) {
-                replica.tick(now, renew);
+            if (replica.standing == Standing.ACTIVE && (turn || !calm || !replica.idle)) {
+                replica.tick(now);
             }
-            if (renew) {
+            if (turn) {
                 removeIfGarbage(replica);
             }
         }
@@ -215,6 +208,10 @@ public final class Replicas {
         snapshotReceiver.tick(now);
         residency.tick(now);
         persistence.tick(now);
+    }
+
+    long ticks() {
+        return ticks;
     }
 
     /** The first state of a new range. Its log starts above zero, so a later member can only begin from a snapshot. */
@@ -300,15 +297,10 @@ public final class Replicas {
         services.loop().execute(replica::wake);
     }
 
-    /**
-     * A round costs a sync and a system call for each peer, however little it carries, so a busy server spaces its
-     * rounds. An idle one has a burst in hand, enough for all the steps of a write.
-     */
     void flushSoon() {
         if (!flushScheduled) {
             flushScheduled = true;
-            long wait =
-                    pacedUntilNanos - BURST_ROUNDS * paceNanos - services.loop().nanos();
+            long wait = pacer.waitNanos(services.loop().nanos());
             if (wait > 0) {
                 services.loop().schedule(wait, this::flush);
             } else {
@@ -333,7 +325,7 @@ public final class Replicas {
             }
         } while (peers.deliverToSelf(inbox));
         flushScheduled = false;
-        pacedUntilNanos = Math.max(pacedUntilNanos, services.loop().nanos()) + paceNanos;
+        pacer.round(services.loop().nanos());
         persistence.flushLog();
         peers.flush();
     }

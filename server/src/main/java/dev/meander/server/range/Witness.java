@@ -96,6 +96,11 @@ final class Witness {
         return nodes.isEmpty() || nodes.stream().anyMatch(vouched::contains);
     }
 
+    /** Random for each start of this server. */
+    long boot() {
+        return boot;
+    }
+
     void sign(PeerBatch.Builder batch) {
         batch.setBoot(boot).setSyncsAtBoot(syncsAtBoot).setSyncs(disk.syncedBatches());
     }

@@ -1,0 +1,17 @@
+package dev.meander.server.range;
+
+/** Follows the median of some durations, a small step at a time, so that one slow peer or sync does not move it. */
+final class Median {
+    private static final double STEP = 1.05;
+    private static final double LEAST_NANOS = 10_000;
+
+    private double nanos = 20 * LEAST_NANOS;
+
+    void add(long sampleNanos) {
+        nanos = sampleNanos > nanos ? nanos * STEP : Math.max(LEAST_NANOS, nanos / STEP);
+    }
+
+    long nanos() {
+        return (long) nanos;
+    }
+}

@@ -1,0 +1,141 @@
+package dev.meander.server.range;
+
+import dev.meander.wire.PeerBatch;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this server knows of another: when it was heard, how late it tends to be, and the pledges between the two.
+ * Silence is counted in ticks, of which a stall of this server's own loop makes only one.
+ */
+final class Peer {
+    static final long NEVER = Long.MIN_VALUE / 2;
+    private static final int LATENESS_MEMORY_TICKS = 100;
+
+    final long node;
+    private final Cadence cadence;
+    private final RandomGenerator random;
+
+    PeerBatch.@Nullable Builder batch;
+    int batchBytes;
+    /** The batch goes with the next round. */
+    boolean waiting;
+    /** The batch goes on the next tick at the latest. */
+    boolean dueOnTick;
+
+    long sentNanos = NEVER;
+    long heardNanos = NEVER;
+    long heardTick = NEVER;
+    long reconnectedNanos;
+    boolean full;
+    boolean stopping;
+    boolean diskSlow;
+
+    private Pledge pledge;
+    private Backing backing = new Backing(0);
+    /** Something that idle replicas rely on has changed. */
+    private boolean changed;
+
+    private long boot;
+    private long clockNanos;
+    private long sharedTick = NEVER;
+    private long sharedSinceTick;
+    private int lateTicks;
+    private long lateUntilTick;
+
+    Peer(long node, Cadence cadence, RandomGenerator random) {
+        this.node = node;
+        this.cadence = cadence;
+        this.random = random;
+        this.pledge = newPledge();
+    }
+
+    /** The pledge that is in force. */
+    Pledge pledge() {
+        if (pledge.broken) {
+            pledge = newPledge();
+            changed = true;
+        }
+        return pledge;
+    }
+
+    /** Null unless that is the epoch of its last batch. */
+    @Nullable
+    Backing backing(long epoch) {
+        return epoch != 0 && epoch == backing.epoch ? backing : null;
+    }
+
+    /** A replica here leads or follows one there, so each server expects the other's beats. */
+    void share(long tick) {
+        if (!isShared(tick)) {
+            sharedSinceTick = tick;
+        }
+        sharedTick = tick;
+    }
+
+    boolean isShared(long tick) {
+        return tick - sharedTick <= 2L * cadence.turn();
+    }
+
+    /** For how long it has owed a sign of life. */
+    long silentTicks(long tick) {
+        return isShared(tick) ? tick - Math.max(heardTick, sharedSinceTick) : 0;
+    }
+
+    /** Silence that is not held against it, because it has lately been late and yet alive. */
+    int lateTicks(long tick) {
+        return tick < lateUntilTick ? lateTicks : 0;
+    }
+
+    /** Whether idle replicas may go on skipping ticks. Asking clears the news. */
+    boolean takeCalm(long tick) {
+        pledge();
+        boolean calm = !changed && silentTicks(tick) <= cadence.beat() + 1;
+        changed = false;
+        return calm;
+    }
+
+    void sign(PeerBatch.Builder outgoing, long nowNanos) {
+        sentNanos = nowNanos;
+        outgoing.setEpoch(pledge().epoch).setSentNanos(nowNanos);
+        if (boot != 0) {
+            outgoing.setEchoBoot(boot).setEchoNanos(clockNanos).setHeldNanos(nowNanos - heardNanos);
+        }
+    }
+
+    /** {@code echoNanos} is the moment that the batch echoes, or 0 if it echoes an earlier start of this server. */
+    void heard(PeerBatch incoming, long echoNanos, long nowNanos, long tick) {
+        if (boot == incoming.getBoot()) {
+            noteLateness(tick);
+        }
+        boot = incoming.getBoot();
+        clockNanos = incoming.getSentNanos();
+        heardNanos = nowNanos;
+        heardTick = tick;
+        pledge().backedNanos = nowNanos;
+        if (backing.epoch != incoming.getEpoch()) {
+            backing.ended = true;
+            backing = new Backing(incoming.getEpoch());
+            changed = true;
+        }
+        backing.heardTick = tick;
+        backing.confirmedNanos = Math.max(backing.confirmedNanos, echoNanos);
+        changed |= stopping != incoming.getStopping();
+        full = incoming.getDiskFull();
+        stopping = incoming.getStopping();
+        diskSlow = incoming.getDiskSlow();
+    }
+
+    private void noteLateness(long tick) {
+        long late = silentTicks(tick) - cadence.beat() - 1;
+        // A silence of several elections was an outage, which says nothing about load.
+        if (late > 0 && late < 3L * cadence.election()) {
+            lateTicks = Math.clamp(2 * late, lateTicks(tick), cadence.election() * 3 / 4);
+            lateUntilTick = tick + LATENESS_MEMORY_TICKS;
+        }
+    }
+
+    private Pledge newPledge() {
+        return new Pledge(random.nextLong(1, Long.MAX_VALUE), heardNanos);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.MILLIS;
+
+import dev.meander.server.range.Replica;
+import dev.meander.sim.world.Violation;
+import java.util.List;
+
+/**
+ * Looks into all servers at once, so that a wrong lease is caught even if no query comes to use it. A replica that may
+ * answer must have applied all that any other knows to be complete, and no part of its span may have begun a log of its
+ * own.
+ */
+public final class LeaseCheck {
+    private static final long EVERY_NANOS = 70 * MILLIS;
+    /** A new range's log begins after this index. */
+    private static final long BIRTH_INDEX = 1;
+
+    private final SimCluster cluster;
+    private boolean stopped;
+
+    public LeaseCheck(SimCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public void start() {
+        if (!stopped) {
+            check();
+            cluster.world.after(EVERY_NANOS, this::start);
+        }
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    private void check() {
+        List<Replica> all = cluster.running().stream()
+                .flatMap(machine -> machine.node().groundReplicas().stream())
+                .toList();
+        for (Machine machine : cluster.running()) {
+            long now = machine.loop().nanos();
+            for (Replica reader : machine.node().groundReplicas()) {
+                if (reader.mayAnswer(now) && all.stream().anyMatch(other -> isAhead(other, reader))) {
+                    throw new Violation(
+                            "lease",
+                            machine + " may answer for range " + reader.id() + " at entry " + reader.applied()
+                                    + ", which is out of date" + cluster.describe());
+                }
+            }
+        }
+    }
+
+    private static boolean isAhead(Replica other, Replica reader) {
+        if (other.id() == reader.id()) {
+            return other.complete() > reader.applied();
+        }
+        // A range that has absorbed the reader's starts before it, and numbers its entries in its own way.
+        return other.complete() > BIRTH_INDEX
+                && reader.span().contains(other.span().start())
+                && other.descriptor().getGeneration() > reader.descriptor().getGeneration();
+    }
+}
