@@ -50,7 +50,7 @@ public record Policy(
 
     /** Load as a share of the load at which the range splits. Its leader may know better. */
     public double heat(RangeLoad load) {
-        return Math.max(load.getHeat(), heat(load.getWrites(), load.getReadMicros()));
+        return Math.max(load.getHeat(), heat(load.getWrites(), load.getReadMicros() - load.getRepeatedMicros()));
     }
 
     public double heat(double writes, double readMicros) {

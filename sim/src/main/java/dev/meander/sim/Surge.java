@@ -88,7 +88,7 @@ final class Surge {
 
     private Surge(long seed, int servers) {
         world = new World(seed, null);
-        Settings settings = new Settings(Map.of(Setting.RANGE_MAX_ITEMS.key, "4000", Setting.PACE_MICROS.key, "5000"));
+        Settings settings = new Settings(Map.of(Setting.RANGE_MAX_ITEMS.key, "4000"));
         cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
         List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 3000, 0))
                 .limit(servers)

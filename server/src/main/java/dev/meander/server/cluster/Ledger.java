@@ -107,7 +107,8 @@ final class Ledger {
             Entry entry = entry(load.getRange(), now);
             entry.load = load;
             if (!load.getUnmeasured()) {
-                entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), load.getReadMicros()), now);
+                double divisible = load.getReadMicros() - load.getRepeatedMicros();
+                entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), divisible), now);
             }
             entry.recentMoves *= MOVE_MEMORY_NANOS / (MOVE_MEMORY_NANOS + (double) (now - entry.reportedNanos));
             entry.leader = report.getServer().getId();

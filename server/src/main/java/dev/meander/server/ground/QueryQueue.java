@@ -9,6 +9,7 @@ import dev.meander.server.base.Caller;
 import dev.meander.server.base.Rate;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.Strain;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives reads their turns on the loop: in slices, so that neither they nor the log can starve the other; refusing at once
  * what would wait too long; and holding a read while a cold range that it needs is loaded or its link is full.
- * The pages of large answers give way to small reads.
+ * The pages of large answers give way to small reads, and a crowd's reads queue apart from their neighbours'.
  */
 public final class QueryQueue {
     private static final long SLICE_NANOS = 500_000;
@@ -30,6 +31,7 @@ public final class QueryQueue {
 
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
     private static final long MAX_WAIT_NANOS = 1_000_000_000;
+    private static final int SHORT_QUEUE = 32;
     private static final int MAX_WAITING = 20_000;
 
     /** One read. */
@@ -55,7 +57,9 @@ public final class QueryQueue {
     private final Services services;
     private final Loop loop;
     private final Lane small = new Lane();
+    private final Lane crowd = new Lane();
     private final Lane pages = new Lane();
+    private final Strain strain;
     private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
     private final Rate busyNanos;
     /** While this is positive, a page runs even though small reads are waiting. */
@@ -68,12 +72,26 @@ public final class QueryQueue {
     public QueryQueue(Services services, Replicas replicas) {
         this.services = services;
         this.loop = services.loop();
+        this.strain = replicas.strain;
         this.busyNanos = new Rate(loop.nanos());
         replicas.onLoaded(this::unpark);
     }
 
     public void submit(Read read, Caller caller) {
         submit(read, caller, small);
+    }
+
+    /** Whether it is worth finding out which reads are a crowd's. */
+    boolean isPressed() {
+        return strain.crowdShare() < 1 || small.ready.size() + crowd.ready.size() > SHORT_QUEUE;
+    }
+
+    void submitForCrowd(Read read, Caller caller) {
+        if (strain.crowdShare() < 1 && loop.random().nextDouble() > strain.crowdShare()) {
+            refuse(caller);
+        } else {
+            submit(read, caller, crowd);
+        }
     }
 
     /** For the second and later pages of a large answer. */
@@ -84,19 +102,26 @@ public final class QueryQueue {
     private void submit(Read read, Caller caller, Lane lane) {
         long now = loop.nanos();
         if (lane.isBehind(now, MAX_BACKLOG_NANOS)
-                || small.ready.size() + pages.ready.size() + parked.size() >= MAX_WAITING) {
-            services.counters().count(QUERIES_OVERLOADED);
-            caller.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
+                || small.ready.size() + crowd.ready.size() + pages.ready.size() + parked.size() >= MAX_WAITING) {
+            refuse(caller);
             return;
         }
         lane.ready.add(new Waiting(read, caller, now, lane));
         runSoon();
     }
 
+    private void refuse(Caller caller) {
+        services.counters().count(QUERIES_OVERLOADED);
+        caller.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
+    }
+
     /** One large answer costs as much as thousands of small ones, so they are refused first, and before they are begun. */
     boolean admitLargeAnswer() {
         long now = loop.nanos();
-        if (small.isBehind(now, MAX_BACKLOG_NANOS / 2) || pages.isBehind(now, MAX_BACKLOG_NANOS / 4)) {
+        if (strain.crowdShare() < 1
+                || small.isBehind(now, MAX_BACKLOG_NANOS / 2)
+                || crowd.isBehind(now, MAX_BACKLOG_NANOS / 2)
+                || pages.isBehind(now, MAX_BACKLOG_NANOS / 4)) {
             services.counters().count(QUERIES_OVERLOADED);
             return false;
         }
@@ -105,11 +130,16 @@ public final class QueryQueue {
 
     /** Whether reads are being refused while other work takes much of the loop. Writes must then be refused too. */
     public boolean isCrowdedOut() {
-        return small.isBehind(loop.nanos(), MAX_BACKLOG_NANOS) && load() < AMPLE_LOAD;
+        return small.isBehind(loop.nanos(), MAX_BACKLOG_NANOS) && readLoad() < AMPLE_LOAD;
+    }
+
+    /** How busy the server is, 0 to 100, by which clients choose among replicas. */
+    int load() {
+        return Math.max(readLoad(), (int) (100 * strain.busy()));
     }
 
     /** The share of its time that the loop spends on reads, 0 to 100. */
-    int load() {
+    private int readLoad() {
         return (int) Math.min(100, busyNanos.perSecond() / 1e7);
     }
 
@@ -142,8 +172,12 @@ public final class QueryQueue {
         runSoon();
     }
 
+    private boolean hasSmallReads() {
+        return !small.ready.isEmpty() || !crowd.ready.isEmpty();
+    }
+
     private void runSoon() {
-        if (!scheduled && !(small.ready.isEmpty() && pages.ready.isEmpty())) {
+        if (!scheduled && (hasSmallReads() || !pages.ready.isEmpty())) {
             scheduled = true;
             scheduledNanos = loop.nanos();
             loop.execute(this::runSlice);
@@ -155,12 +189,13 @@ public final class QueryQueue {
         long now = start;
         // As long as the other work that it waited for: under overload that grows, and would starve a fixed slice.
         long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, MAX_SLICE_NANOS);
-        while (!small.ready.isEmpty() && now - start < slice) {
-            now = run(small.ready.remove(), now);
+        while (hasSmallReads() && now - start < slice) {
+            now = small.ready.isEmpty() ? now : run(small.ready.remove(), now);
+            now = crowd.ready.isEmpty() ? now : run(crowd.ready.remove(), now);
         }
         pageCreditNanos = pages.ready.isEmpty() ? 0 : pageCreditNanos + (now - start) / SMALL_TIME_PER_PAGE_TIME;
         // With no credit, one page only: small reads may have arrived meanwhile.
-        boolean spare = small.ready.isEmpty();
+        boolean spare = !hasSmallReads();
         while (!pages.ready.isEmpty() && (spare || pageCreditNanos > 0)) {
             long end = run(pages.ready.remove(), now);
             pageCreditNanos = Math.max(spare ? 0 : -MAX_SLICE_NANOS, pageCreditNanos - (end - now));

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryService {
     /** What receiving and answering a request costs, beyond its search. */
     private static final double REQUEST_MICROS = 15;
+    /** What each further server adds to a search that needs several, the client's part included. */
+    private static final double REPEATED_MICROS = 3 * REQUEST_MICROS;
     /** Sending an answer, on top of finding it. */
     private static final double MICROS_PER_BYTE = 0.001;
     /** A search that took longer was paused, and its range is no hotter for that. */
@@ -70,9 +72,18 @@ public final class QueryService {
         QueryQueue.Read read = (now, waited, mayWait) -> search(request, area, now, waited, mayWait);
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
+        } else if (queue.isPressed() && isAtCrowd(request, area)) {
+            queue.submitForCrowd(read, reply);
         } else {
             queue.submit(read, reply);
         }
+    }
+
+    private boolean isAtCrowd(QueryRequest request, Area area) {
+        Replica replica = request.getSpansCount() > 0
+                ? replicas.ceiling(Wire.span(request.getSpans(0)).start())
+                : area instanceof Circle circle ? replicas.owning(new Key(circle.cell(), 0)) : null;
+        return replica != null && replicas.strain.isCrowded(replica);
     }
 
     public void fetch(FetchRequest request, Caller reply) {
@@ -129,9 +140,9 @@ public final class QueryService {
             ground.addHints(services.map(), searched, reply);
         }
         double micros = costMicros(reply, nowNanos);
-        ground.used()
-                .forEach(replica ->
-                        replica.recordRead(area, micros / ground.used().size()));
+        double repeated = request.getWindowMicros() > SOLE_WINDOW ? Math.min(micros, REPEATED_MICROS) : 0;
+        int ranges = ground.used().size();
+        ground.used().forEach(replica -> replica.recordRead(area, micros / ranges, repeated / ranges));
         services.counters().count(QUERIES);
         return Message.newBuilder().setQueryReply(reply.setLoad(queue.load()));
     }

@@ -47,6 +47,10 @@ final class Pacer {
         return roundTrip.nanos() > Math.max(DEAR_TRIP_NANOS, syncs.usualNanos());
     }
 
+    long roundTripNanos() {
+        return roundTrip.nanos();
+    }
+
     private long paceNanos() {
         return Math.min(maxPaceNanos, roundTrip.nanos());
     }

@@ -129,11 +129,12 @@ public final class Replica {
         return state.resident();
     }
 
-    public void recordRead(Area area, double micros) {
+    /** {@code repeatedMicros} is the part of the work that every server which the search needs has too. */
+    public void recordRead(Area area, double micros, double repeatedMicros) {
         idle = false;
         reader.readMicros.add(micros);
         if (area instanceof Circle circle) {
-            leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle));
+            leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle, micros, repeatedMicros));
         }
     }
 

@@ -41,6 +41,8 @@ final class SplitPolicy {
 
     private final Replica replica;
     private final Rate writes;
+    private final Rate ownReads;
+    private final Rate repeatedReads;
     private final Key[] written = new Key[SAMPLE];
     private final Circle[] searched = new Circle[SAMPLE];
     private long writeCount;
@@ -58,6 +60,8 @@ final class SplitPolicy {
         this.replica = replica;
         this.coolNanos = replica.services().loop().nanos();
         this.writes = new Rate(coolNanos);
+        this.ownReads = new Rate(coolNanos);
+        this.repeatedReads = new Rate(coolNanos);
         this.measuringNanos = coolNanos;
         this.span = replica.span();
     }
@@ -68,7 +72,9 @@ final class SplitPolicy {
     }
 
     /** The leader's own searches stand for those of all replicas. */
-    void recordSearch(Circle circle) {
+    void recordSearch(Circle circle, double micros, double repeatedMicros) {
+        ownReads.add(micros);
+        repeatedReads.add(repeatedMicros);
         searched[(int) (searchCount++ % SAMPLE)] = circle;
     }
 
@@ -79,18 +85,21 @@ final class SplitPolicy {
     void describe(RangeLoad.Builder load, double readMicros) {
         load.setWrites((float) writes.perSecond())
                 .setReadMicros((float) readMicros)
+                .setRepeatedMicros((float) repeated(readMicros))
                 .setHeat((float) forecast)
                 .setUnmeasured(!isMeasured(replica.services().loop().nanos()));
     }
 
     void tick(long nowNanos, double readMicros) {
         writes.update(nowNanos);
+        ownReads.update(nowNanos);
+        repeatedReads.update(nowNanos);
         if (!span.equals(replica.span())) {
             span = replica.span();
             writes.restart(nowNanos);
             measuringNanos = nowNanos;
         }
-        Traffic now = new Traffic(loadWrites(), readMicros);
+        Traffic now = new Traffic(loadWrites(), readMicros - repeated(readMicros));
         boolean measured = isMeasured(nowNanos);
         double elapsed = (double) (nowNanos - tickNanos);
         tickNanos = nowNanos;
@@ -101,6 +110,11 @@ final class SplitPolicy {
         if (forecast <= 1) {
             coolNanos = nowNanos;
         }
+    }
+
+    /** Searches that span many pieces cost each piece as much again, so smaller pieces would only multiply this. */
+    private double repeated(double readMicros) {
+        return readMicros * Math.min(1, repeatedReads.perSecond() / Math.max(1, ownReads.perSecond()));
     }
 
     private boolean isMeasured(long nowNanos) {
@@ -129,7 +143,7 @@ final class SplitPolicy {
         coolNanos = nowNanos;
         int ways = Math.clamp(Math.min(wanted, items / MIN_ITEMS_PER_HOT_PART), 2, MAX_HOT_WAYS);
         double writeHeat = policy().heat(loadWrites(), 0);
-        double readHeat = policy().heat(0, readMicros);
+        double readHeat = policy().heat(0, readMicros - repeated(readMicros));
         List<Key> keys = new ArrayList<>();
         addInside(Arrays.stream(written).filter(Objects::nonNull), writeHeat / Math.max(writeHeat, readHeat), keys);
         addInside(

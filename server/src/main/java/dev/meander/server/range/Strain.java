@@ -1,5 +1,6 @@
 package dev.meander.server.range;
 
+import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.server.base.Services;
@@ -24,6 +25,15 @@ public final class Strain {
     private static final double RISE_PER_PERIOD = 0.03;
     private static final double LATE_PER_TICK = 0.1;
 
+    /** A crowd's ground is searched this many times as much, for its size, as the server's ground as a whole. */
+    private static final double CROWD_DENSITY = 4;
+    /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
+    private static final long CHOKED_NANOS = 150_000_000;
+
+    private static final double LEAST_CROWD_SHARE = 0.05;
+    private static final double SHARE_KEPT_PER_TICK = 0.85;
+    private static final double SHARE_REGAINED_PER_TICK = 0.03;
+
     private final Replicas replicas;
     private final Services services;
     private final DoubleSupplier meter;
@@ -36,6 +46,8 @@ public final class Strain {
 
     private double busy;
     private double speed = 1;
+    private double readMicrosPerItem;
+    private double crowdShare = 1;
 
     Strain(Replicas replicas) {
         this.replicas = replicas;
@@ -57,6 +69,19 @@ public final class Strain {
         return speed;
     }
 
+    public boolean isCrowded(Replica replica) {
+        return replica.reader.readMicros.perSecond()
+                > CROWD_DENSITY * readMicrosPerItem * (double) replica.state().items();
+    }
+
+    /**
+     * The share of a crowd's searches to serve. It falls while the machine is too busy to carry its peers' messages in
+     * time, which the queue of reads does not show if the network takes more of the machine than the loop does.
+     */
+    public double crowdShare() {
+        return crowdShare;
+    }
+
     Policy policy() {
         return policy;
     }
@@ -65,13 +90,27 @@ public final class Strain {
         boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
         lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
         tickNanos = nowNanos;
+        crowdShare = busy > LEAST_BUSY && replicas.pacer.roundTripNanos() > CHOKED_NANOS
+                ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
+                : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             periodNanos = nowNanos;
             busy = Math.max(meter.getAsDouble(), lateShare);
             double shown = shownSpeed();
             speed += (shown - speed) * (shown < speed ? FALL_PER_PERIOD : RISE_PER_PERIOD);
             policy = configured.atSpeed(speed);
+            weighGround();
         }
+    }
+
+    private void weighGround() {
+        double readMicros = 0;
+        long items = 1;
+        for (Replica replica : replicas.overlapping(Span.GROUND)) {
+            readMicros += replica.reader.readMicros.perSecond();
+            items += replica.state().items();
+        }
+        readMicrosPerItem = readMicros / items;
     }
 
     private double shownSpeed() {
