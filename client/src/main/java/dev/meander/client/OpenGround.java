@@ -39,7 +39,7 @@ final class OpenGround {
     }
 
     boolean overlaps(Span span) {
-        return open.contains(span.start()) || open.spans().stream().anyMatch(span::overlaps);
+        return open.overlaps(span);
     }
 
     void close(Span span) {

@@ -10,7 +10,10 @@ import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +105,14 @@ class RoutingTest {
         before = victim.received(QUERY).size();
         load(client, 3000);
         assertThat(victim.received(QUERY).size() - before).isGreaterThan(500);
+    }
+
+    @Test
+    void readsMadeTogetherShareAServerAndALargeBurstStillSpreads() {
+        AsyncClient client = cluster.client();
+
+        assertThat(burst(client, 30)).hasSize(1);
+        assertThat(burst(client, 90).values()).hasSize(3).allMatch(reads -> reads <= 32);
     }
 
     @Test
@@ -237,6 +248,13 @@ class RoutingTest {
         assertThat(cluster.failure(calls.get(2)).code()).isEqualTo(ErrorCode.OVERLOADED);
         cluster.loop.await(calls.get(0));
         assertThat(cluster.loop.await(client.search(HERE)).size()).isZero();
+    }
+
+    /** How many of the queries each server got. */
+    private Map<String, Long> burst(AsyncClient client, int queries) {
+        return Stream.generate(() -> client.search(HERE)).limit(queries).toList().stream()
+                .map(call -> cluster.loop.await(call).explain().servers().get(0))
+                .collect(Collectors.groupingBy(server -> server, Collectors.counting()));
     }
 
     /** Runs queries at 5,000 a second, and gives the longest time that one took. */

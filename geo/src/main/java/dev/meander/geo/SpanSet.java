@@ -58,6 +58,11 @@ public final class SpanSet {
         return !firstAbsent(key).equals(key);
     }
 
+    public boolean overlaps(Span span) {
+        int at = firstEndingAfter(span.start());
+        return at < spans.size() && spans.get(at).overlaps(span);
+    }
+
     /** Whether every key of the span is in the set. */
     public boolean covers(Span span) {
         return !firstAbsent(span.start()).isBefore(span.end());

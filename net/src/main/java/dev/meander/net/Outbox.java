@@ -15,6 +15,7 @@ final class Outbox {
     private final Channel channel;
     private @Nullable ByteBuf open;
     private int gatheredBytes;
+    private int lastFlushBytes;
     private boolean queued;
 
     Outbox(PassLoop loop, Channel channel) {
@@ -29,7 +30,7 @@ final class Outbox {
         if (buffer == null || buffer.writableBytes() < bytes) {
             handOver();
             // Back-pressure counts bytes, not capacity, so spare room stays in proportion to what is sent.
-            int spare = Math.min(MAX_SPARE_BYTES, 3 * gatheredBytes);
+            int spare = Math.min(MAX_SPARE_BYTES, Math.max(3 * gatheredBytes, lastFlushBytes));
             buffer = channel.alloc().ioBuffer(Math.max(MIN_BUFFER_BYTES, bytes + spare));
             open = buffer;
         }
@@ -54,6 +55,7 @@ final class Outbox {
     void flush() {
         if (open != null) {
             handOver();
+            lastFlushBytes = gatheredBytes;
             gatheredBytes = 0;
             channel.flush();
         }

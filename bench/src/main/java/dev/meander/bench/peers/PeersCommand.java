@@ -111,6 +111,7 @@ public final class PeersCommand implements Callable<Integer> {
                     random -> new Ask(Places.MAIN, places.centre(random), radius, 0));
             all.forEach(contender -> entries.add(new Entry(trial, contender)));
             if (results == HTTP_RESULTS) {
+                all.forEach(contender -> entries.add(new Entry(trial.singly(), contender)));
                 entries.add(new Entry(trial.singly(), new Http(meander)));
             }
         }

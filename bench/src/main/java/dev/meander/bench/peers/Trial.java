@@ -39,7 +39,7 @@ record Trial(String name, int sessions, int depth, @Nullable Function<Splittable
 
     /** The same queries as from callers that cannot pipeline. */
     Trial singly() {
-        return new Trial(name, SINGLES, 1, asks);
+        return new Trial(name + "-single", SINGLES, 1, asks);
     }
 
     /** Times it, then checks some answers or moves and adds what is wrong to {@code wrong}. */

@@ -23,6 +23,9 @@ public final class Peer {
     /** Its last call failed in transit, and nothing has been heard since. */
     boolean failed;
 
+    /** Reads sent to it in this pass of the loop, which will all leave in one write. */
+    int gathered;
+
     /** Reads and pings in flight: the calls that a healthy server answers at once. */
     private int owed;
 

@@ -45,6 +45,9 @@ public final class Peers {
     public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
         long sent = loop.nanos();
         peer.owe(sent);
+        if (timed && !request.hasPing() && peer.gathered++ == 0) {
+            loop.execute(() -> peer.gathered = 0);
+        }
         calls.call(peer.server.getAddress(), request, timeoutNanos, reply -> {
             long now = loop.nanos();
             peer.settle();

@@ -32,6 +32,9 @@ public final class Replicas {
         OTHER
     }
 
+    /** Reads that share a write also share the server's wake-up and its reply's write. More would only queue. */
+    private static final int MAX_GATHERED = 32;
+
     private final Loop loop;
     private final Peers peers;
 
@@ -151,7 +154,9 @@ public final class Replicas {
             // The random factor keeps clients that see the same loads from all choosing the same server.
             double otherCost = preferred.contains(other)
                     ? 0
-                    : other.cost(now) * (1 + loop.random().nextDouble());
+                    : other.gathered > 0 && other.gathered < MAX_GATHERED
+                            ? 1
+                            : other.cost(now) * (1 + loop.random().nextDouble());
             if (otherHeld > held || otherCost < cost) {
                 peer = other;
                 held = otherHeld;

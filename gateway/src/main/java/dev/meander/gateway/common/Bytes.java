@@ -54,7 +54,7 @@ public final class Bytes {
 
     /** The shortest text that reads back as the same double. */
     public Bytes addDouble(double number) {
-        size = NumberOutput.outputDouble(number, room(NumberOutput.MAX_DOUBLE_BYTES), size);
+        size = Doubles.write(number, room(Doubles.MAX_BYTES), size);
         return this;
     }
 

@@ -3,13 +3,15 @@ package dev.meander.gateway.common;
 import static dev.meander.gateway.common.Errors.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
-import java.util.regex.Pattern;
+import tools.jackson.core.io.NumberInput;
 
 /** Strict readings of what callers send. */
 public final class Text {
-    /** Java's own parser also takes hexadecimal, "1f", "NaN" and spaces. */
-    private static final Pattern DECIMAL = Pattern.compile("[+-]?+(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?+\\d++)?+");
+    /** The parser also takes hexadecimal, "1f", "NaN" and spaces. */
+    private static final CharMatcher DECIMAL =
+            CharMatcher.anyOf("0123456789+-.eE").precomputed();
 
     private Text() {}
 
@@ -23,7 +25,11 @@ public final class Text {
 
     /** NaN unless the text is a finite decimal number. */
     public static double decimal(String text) {
-        double number = DECIMAL.matcher(text).matches() ? Double.parseDouble(text) : Double.NaN;
-        return Double.isFinite(number) ? number : Double.NaN;
+        try {
+            double number = DECIMAL.matchesAllOf(text) ? NumberInput.parseDouble(text, true) : Double.NaN;
+            return Double.isFinite(number) ? number : Double.NaN;
+        } catch (NumberFormatException e) {
+            return Double.NaN;
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.meander.gateway.http;
 
 import static dev.meander.gateway.common.Errors.invalid;
 
+import com.google.common.base.CharMatcher;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.common.Text;
 import java.util.ArrayList;
@@ -31,10 +32,12 @@ final class Target {
         if (mark >= 0) {
             for (String pair : uri.substring(mark + 1).replace('+', ' ').split("&", -1)) {
                 if (!pair.isEmpty()) {
-                    String[] parts = pair.split("=", 2);
+                    int equals = pair.indexOf('=');
                     parameters
-                            .computeIfAbsent(decode("the query", parts[0]), name -> new ArrayList<>(1))
-                            .add(parts.length == 1 ? "" : decode("the query", parts[1]));
+                            .computeIfAbsent(
+                                    decode("the query", equals < 0 ? pair : pair.substring(0, equals)),
+                                    name -> new ArrayList<>(1))
+                            .add(equals < 0 ? "" : decode("the query", pair.substring(equals + 1)));
                 }
             }
         }
@@ -100,6 +103,9 @@ final class Target {
 
     /** Each char of the text is one byte of the request. */
     private static String decode(String where, String text) {
+        if (text.indexOf('%') < 0 && CharMatcher.ascii().matchesAllOf(text)) {
+            return text;
+        }
         byte[] bytes = new byte[text.length()];
         int size = 0;
         for (int at = 0; at < text.length(); at++) {
