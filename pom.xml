@@ -9,6 +9,7 @@
   <modules>
     <module>geo</module>
     <module>protocol</module>
+    <module>fuzzer</module>
     <module>net</module>
     <module>client</module>
     <module>raft</module>

@@ -42,8 +42,9 @@
       <optional>true</optional>
     </dependency>
     <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer</artifactId>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-fuzzer</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

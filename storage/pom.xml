@@ -20,8 +20,9 @@
       <version>11.8.1</version>
     </dependency>
     <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer</artifactId>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-fuzzer</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

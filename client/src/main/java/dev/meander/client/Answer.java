@@ -80,7 +80,7 @@ public final class Answer {
             for (Chunk chunk : chunks) {
                 Row.addAll(chunk, search.centre, sorted);
             }
-            sorted.sort(Row.LISTING);
+            sorted = Row.listed(sorted);
             order = sorted;
         }
         return sorted;

@@ -125,6 +125,14 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> Searches.count(scope, search, done::accept));
     }
 
+    /** How many items a layer has. It asks each home for a number, and reads no items. */
+    public CompletableFuture<Long> count(String layer) {
+        return checked(() -> {
+            Checks.layer(layer);
+            return call((scope, done) -> new LayerCount(scope, layer, done::accept).start());
+        });
+    }
+
     /** Every item of these layers (none means all). An item that exists throughout comes exactly once. */
     public Pages<List<Item>> export(Collection<String> layers) {
         Set<String> wanted = Set.copyOf(layers);

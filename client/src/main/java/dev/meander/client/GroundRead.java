@@ -56,6 +56,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
     /** It may try the replicas of a range that is out, for this round. */
     private boolean scouting;
 
+    private double lot = -1;
     private String lastRefusal = "";
     private @Nullable Route lastRoute;
 
@@ -126,6 +127,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
     }
 
     final void ask(Peer peer, List<W> work, Message.Builder request, boolean small) {
+        if (!isAdmitted(work)) {
+            return;
+        }
         Route route = work.get(0).route();
         if (refused && !scouting) {
             scouting = cluster.outages.mayTry(route.span());
@@ -151,6 +155,27 @@ abstract class GroundRead<W extends Routed> extends Operation {
         asks.add(ask);
         // A server that is talking has not lost the request, and asking again would only add to its queue.
         cluster.peers.read(peer, request, options.timeout().toNanos(), small, reply -> replied(ask, reply));
+    }
+
+    /** Fails the read if some of this work is throttled. A long answer that has begun never is. */
+    final boolean isAdmitted(List<W> work) {
+        if (!cluster.throttle.isActive() || isBulk()) {
+            return true;
+        }
+        if (lot < 0) {
+            lot = cluster.loop.random().nextDouble();
+        }
+        for (W part : work) {
+            if (!cluster.throttle.admits(part.route(), lot)) {
+                fail(MeanderException.onLoop(
+                        ErrorCode.OVERLOADED,
+                        "the servers of range " + part.route().range().getId() + " keep refusing reads"));
+                return false;
+            }
+        }
+        // Once it has passed, its retries and further rounds pass too.
+        lot = 0;
+        return true;
     }
 
     /** The server did not do all that it was asked, so others come first for a while. */
@@ -215,6 +240,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
             failed(ask, reply);
         } else {
             overloaded = false;
+            if (cluster.throttle.isActive()) {
+                ask.work.forEach(part -> cluster.throttle.served(part.route()));
+            }
             received(ask, reply);
         }
         resume();
@@ -232,6 +260,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
                 exclude(ask.peer);
                 boolean covered = ask.overdue || awaitsLiveServer() || isBulk();
                 if (!covered && (overloaded || !cluster.overloadRetries.spend())) {
+                    ask.work.forEach(part -> cluster.throttle.refused(part.route()));
                     fail(MeanderException.of(failure));
                 }
                 overloaded = true;

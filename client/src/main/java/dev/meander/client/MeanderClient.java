@@ -111,6 +111,10 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.count(search));
     }
 
+    public long count(String layer) {
+        return await(() -> async.count(layer));
+    }
+
     /** Hands over each page on the calling thread. The export is whole only if this returns normally. */
     public void export(Collection<String> layers, Consumer<List<Item>> onPage) {
         read(async.export(layers), onPage);

@@ -16,7 +16,7 @@ final class Row {
     static final int BYTES = 56;
 
     /** How an answer is listed. */
-    static final Comparator<Row> LISTING = (a, b) ->
+    private static final Comparator<Row> LISTING = (a, b) ->
             a.distanceMeters != b.distanceMeters ? Double.compare(a.distanceMeters, b.distanceMeters) : byName(a, b);
 
     /** How a limit cuts: as the servers cut, who read a pile in the order of its keys. */
@@ -54,6 +54,24 @@ final class Row {
             idAt += Rows.idBytes(rows, at);
             valueAt += Rows.valueBytes(rows, at);
         }
+    }
+
+    /** The rows in the order of an answer. Sorting longs is several times faster, and leaves only near ties to compare. */
+    static List<Row> listed(List<Row> rows) {
+        long indexMask = -1L >>> Long.numberOfLeadingZeros(rows.size() | 1);
+        long[] keys = new long[rows.size()];
+        Arrays.setAll(keys, i -> (Double.doubleToRawLongBits(rows.get(i).distanceMeters + 0.0) & ~indexMask) | i);
+        Arrays.sort(keys);
+        Row[] sorted = new Row[keys.length];
+        for (int from = 0, to = 0; from < keys.length; from = to) {
+            for (; to < keys.length && (keys[to] ^ keys[from]) <= indexMask; to++) {
+                sorted[to] = rows.get((int) (keys[to] & indexMask));
+            }
+            if (to - from > 1) {
+                Arrays.sort(sorted, from, to, LISTING);
+            }
+        }
+        return Arrays.asList(sorted);
     }
 
     ItemName name() {

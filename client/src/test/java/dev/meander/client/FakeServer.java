@@ -36,6 +36,7 @@ final class FakeServer {
     long replyDelayNanos;
     boolean frozen;
     boolean dead;
+    boolean overloaded;
     boolean leased = true;
 
     private final FakeCluster cluster;
@@ -109,6 +110,9 @@ final class FakeServer {
     }
 
     private Message.Builder query(QueryRequest request) {
+        if (overloaded) {
+            return Wire.failed(Failure.Code.OVERLOADED, "too many queries are waiting");
+        }
         if (request.getWindowMicros() > cluster.retentionMs * 1000L) {
             return Wire.failed(Failure.Code.UNAVAILABLE, "the window is past the retention");
         }

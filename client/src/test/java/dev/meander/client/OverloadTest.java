@@ -108,6 +108,22 @@ class OverloadTest {
     }
 
     @Test
+    void readsOfARangeThatKeepsRefusingFailUnsentUntilItRecovers() {
+        AsyncClient client = cluster.client();
+        List.of(1, 2, 3).forEach(id -> cluster.server(id).overloaded = true);
+        offer(5000, 1, i -> client.search(HERE));
+        int before = cluster.received(QUERY).size();
+
+        assertThat(offer(5000, 2, i -> client.search(HERE)))
+                .allMatch(ending -> ending.error.equals(Optional.of(ErrorCode.OVERLOADED)));
+        assertThat(cluster.received(QUERY).size() - before).isBetween(50, 500);
+
+        List.of(1, 2, 3).forEach(id -> cluster.server(id).overloaded = false);
+        assertThat(offer(5000, 1, i -> client.search(HERE)))
+                .allMatch(ending -> ending.error.isEmpty() || ending.calledNanos < 250 * MS);
+    }
+
+    @Test
     void writesThatWaitForALeaderDoNotKeepAsking() {
         AsyncClient client = cluster.client();
         List.of(1, 2, 3).forEach(id -> cluster.server(id).refuse(WRITE, Failure.Code.MISROUTED, 40));

@@ -1,13 +1,11 @@
 package dev.meander.storage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.Jazzer;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import dev.meander.fuzzer.Fuzzer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,31 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 public class LogFuzzTest {
     private static final int SECTORS = 16;
 
-    /** Jazzer fails on an exception, on an input that takes 10 s, and on running out of its small heap. */
     @Test
     void survivesFuzzing(@TempDir Path dir) throws Exception {
-        Path output = dir.resolve("output");
-        Process fuzzer = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx256m",
-                        "-XX:+UseSerialGC",
-                        "-Djava.io.tmpdir=" + dir,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Jazzer.class.getName(),
-                        "--target_class=" + LogFuzzTest.class.getName(),
-                        "--instrumentation_includes=dev.meander.storage.**",
-                        "-timeout=10",
-                        "-max_total_time=" + Integer.getInteger("fuzz.seconds", 5))
-                .directory(dir.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(output.toFile())
-                .start();
-        int status = fuzzer.waitFor();
-        List<String> lines = Files.readAllLines(output, ISO_8859_1);
-        assertThat(status).as(String.join("\n", lines)).isZero();
-        assertThat(lines).anyMatch(line -> line.startsWith("Done "));
-        lines.stream().filter(line -> line.matches("Done .*|#.*DONE.*")).forEach(System.out::println);
+        Fuzzer.fuzz(LogFuzzTest.class, "dev.meander.storage.**", dir);
     }
 
     /** Edits a valid log. Random bytes alone would never pass a checksum, so some edits are sealed again. */

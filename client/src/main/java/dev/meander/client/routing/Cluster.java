@@ -25,6 +25,7 @@ public final class Cluster {
     public final Replicas replicas;
     public final MapFeed feed;
     public final Outages outages;
+    public final Throttle throttle;
     public final HedgeDelay hedgeDelay = new HedgeDelay();
     /** The burst covers the reads that are already on their way when a server freezes. */
     public final Budget hedges = new Budget(0.05, 200);
@@ -39,6 +40,7 @@ public final class Cluster {
         calls = new Calls(loop, network);
         alarms = new Alarms(loop);
         outages = new Outages(loop);
+        throttle = new Throttle(loop);
         peers = new Peers(loop, calls, hedgeDelay);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, map, peers, seeds);

@@ -34,7 +34,7 @@ final class ReadCommands {
     }
 
     static CompletableFuture<Reply> zcard(RespConnection connection, Arguments arguments) {
-        return connection.client().count(everywhere(arguments.key())).thenApply(Reply::of);
+        return connection.client().count(arguments.key()).thenApply(Reply::of);
     }
 
     static Search everywhere(String layer) {

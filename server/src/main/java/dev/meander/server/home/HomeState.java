@@ -42,6 +42,7 @@ public final class HomeState implements RangeState {
 
     private Span span;
     private @Nullable HomeTable table;
+    private @Nullable LayerCounts counts;
     private final Map<ItemName, Change> pending = new LinkedHashMap<>();
     /** The pending changes that this replica, as leader, has seen arrive. Not replicated. */
     private final Set<ItemName> arrived = new HashSet<>();
@@ -82,6 +83,14 @@ public final class HomeState implements RangeState {
     Change arrived(byte[] name) {
         ItemName item = arrived.isEmpty() ? null : new ItemName(name);
         return item != null && arrived.contains(item) ? pending.get(item) : null;
+    }
+
+    /** Changes that are logged count, whether or not the ground has followed yet. */
+    long count(String layer) {
+        if (counts == null) {
+            counts = new LayerCounts(table(), span);
+        }
+        return counts.of(layer);
     }
 
     long highestVersion() {
@@ -188,6 +197,9 @@ public final class HomeState implements RangeState {
     private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
         int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
         items += grown;
+        if (counts != null) {
+            counts.add(name, grown);
+        }
         bytes += (long) grown * name.bytes().length;
         Key key = name.homeKey();
         table().put(key.cell(), name.bytes(), row);
@@ -275,6 +287,7 @@ public final class HomeState implements RangeState {
             @Override
             public void install() {
                 table = loaded;
+                counts = null;
                 sweptFor = 0;
             }
         };
@@ -283,11 +296,12 @@ public final class HomeState implements RangeState {
     @Override
     public void evict() {
         table = null;
+        counts = null;
     }
 
     @Override
     public long memoryBytes() {
-        return table == null ? 0 : table.memoryBytes();
+        return table == null ? 0 : table.memoryBytes() + (counts == null ? 0 : counts.memoryBytes());
     }
 
     @Override
@@ -305,6 +319,7 @@ public final class HomeState implements RangeState {
                 .build();
         HomeState right = new HomeState(new Span(from, span.end()), meta);
         right.table = moved;
+        counts = null;
         pending.keySet().removeAll(right.pending.keySet());
         arrived.retainAll(pending.keySet());
         items -= totals[0];

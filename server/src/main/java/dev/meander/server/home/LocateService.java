@@ -46,12 +46,13 @@ public final class LocateService {
             return;
         }
         leader.confirm(
-                () -> queue.submit((now, waited, mayWait) -> read(home, key, name, now, mayWait), reply),
+                () -> queue.submit(
+                        (now, waited, mayWait) -> read(home, key, name, request.getCountLayer(), now, mayWait), reply),
                 () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
     }
 
     private Message.@Nullable Builder read(
-            Replica home, Key key, @Nullable ItemName name, long nowNanos, boolean mayWait) {
+            Replica home, Key key, @Nullable ItemName name, String countLayer, long nowNanos, boolean mayWait) {
         if (!home.span().contains(key) || home.leadership().isEmpty() || !home.replicated()) {
             return Message.newBuilder().setFailure(replicas.notHere(key));
         }
@@ -62,6 +63,11 @@ public final class LocateService {
         LocateReply.Builder reply = LocateReply.newBuilder();
         if (name != null) {
             add(state, name.bytes(), state.table().get(name), reply);
+        } else if (!countLayer.isEmpty()) {
+            if (!home.span().start().equals(key)) {
+                return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
+            }
+            reply.setCount(state.count(countLayer)).setNext(Wire.of(home.span().end()));
         } else {
             long next = key.cell();
             // Items on their way carry their values, so those end a page early.

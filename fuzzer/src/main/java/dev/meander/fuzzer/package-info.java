@@ -1,0 +1,2 @@
+/** Runs Jazzer for other modules' tests. */
+package dev.meander.fuzzer;
