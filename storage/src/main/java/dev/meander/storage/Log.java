@@ -14,11 +14,9 @@ final class Log {
 
     /**
      * A sync costs about 100 µs of CPU, so syncing back to back takes a fifth of a core at any steady load. While
-     * groups are crowded, they start this far apart. A lone writer never fills one, and so never waits.
+     * batches overlap, groups start this far apart. Those of a lone writer never do, and so it never waits.
      */
     private static final long CROWDED_INTERVAL_NANOS = 2_000_000;
-
-    private static final int CROWDED_ENTRIES = 3;
 
     private sealed interface Entry {}
 
@@ -94,7 +92,7 @@ final class Log {
             }
             if (entry instanceof Barrier barrier) {
                 barrier.position.complete(end);
-            } else if (group.size() >= CROWDED_ENTRIES) {
+            } else if (group.size() > 1 || queue.peek() instanceof Batch) {
                 LockSupport.parkNanos(start + CROWDED_INTERVAL_NANOS - System.nanoTime());
             }
         }

@@ -1,8 +1,6 @@
 package dev.meander.server.ground;
 
-import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /** When this replica learned that its notes were complete, by note number. It starts out knowing of none. */
 final class Completions {
@@ -11,12 +9,11 @@ final class Completions {
 
     private static final int MAX_SAMPLES = 512;
 
-    private record Awaited(long index, long number) {}
+    /** By index of the log. */
+    private final NumberSeries awaited = new NumberSeries();
+    /** By time. */
+    private NumberSeries samples = new NumberSeries();
 
-    private record Sample(long nanos, long number) {}
-
-    private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
-    private ArrayDeque<Sample> samples = new ArrayDeque<>();
     private long awaitedNumber;
     private long grainStartNanos;
 
@@ -24,44 +21,36 @@ final class Completions {
     void applied(long index, long number) {
         if (number > awaitedNumber) {
             awaitedNumber = number;
-            awaited.add(new Awaited(index, number));
+            awaited.add(index, number);
         }
     }
 
     void completed(long index, long nowNanos) {
-        long number = 0;
-        while (!awaited.isEmpty() && awaited.element().index <= index) {
-            number = awaited.remove().number;
-        }
+        long number = awaited.takeUpTo(index);
         if (number == 0) {
             return;
         }
-        if (nowNanos - grainStartNanos < GRAIN_NANOS && !samples.isEmpty()) {
+        if (nowNanos - grainStartNanos < GRAIN_NANOS && samples.size() > 0) {
             samples.removeLast();
         } else {
             grainStartNanos = nowNanos;
         }
-        samples.add(new Sample(nowNanos, number));
-        if (samples.size() > MAX_SAMPLES) {
-            thin();
+        if (samples.size() == MAX_SAMPLES) {
+            // So precision falls with age.
+            samples.thinOlderHalf();
         }
+        samples.add(nowNanos, number);
     }
 
     /** The number up to which notes were known to be complete before that time. */
     long completeBefore(long nanos) {
-        for (Iterator<Sample> newestFirst = samples.descendingIterator(); newestFirst.hasNext(); ) {
-            Sample sample = newestFirst.next();
-            if (sample.nanos < nanos) {
-                return sample.number;
-            }
-        }
-        return 0;
+        return samples.lastBefore(nanos);
     }
 
     /** For the new part of a split: what was complete stays so, but the indexes of the rest belong to another log. */
     Completions inherited() {
         Completions copy = new Completions();
-        copy.samples.addAll(samples);
+        copy.samples = samples.copy();
         return copy;
     }
 
@@ -72,29 +61,15 @@ final class Completions {
     Completions mergedWith(long last, Completions other, long otherLast) {
         Completions merged = new Completions();
         long highest = Math.max(last, otherLast);
-        Stream.concat(samples.stream(), other.samples.stream())
-                .mapToLong(Sample::nanos)
+        LongStream.concat(samples.points(), other.samples.points())
                 .sorted()
                 .skip(Math.max(0, samples.size() + other.samples.size() - MAX_SAMPLES))
                 .forEach(nanos -> {
                     long mine = completeBefore(nanos + 1);
                     long theirs = other.completeBefore(nanos + 1);
-                    merged.samples.add(new Sample(
-                            nanos, Math.min(mine < last ? mine : highest, theirs < otherLast ? theirs : highest)));
+                    merged.samples.add(
+                            nanos, Math.min(mine < last ? mine : highest, theirs < otherLast ? theirs : highest));
                 });
         return merged;
-    }
-
-    /** Drops every other sample of the older half, so that precision falls with age. */
-    private void thin() {
-        ArrayDeque<Sample> kept = new ArrayDeque<>();
-        int position = 0;
-        for (Sample sample : samples) {
-            if (position % 2 == 0 || position >= MAX_SAMPLES / 2) {
-                kept.add(sample);
-            }
-            position++;
-        }
-        samples = kept;
     }
 }

@@ -86,6 +86,9 @@ final class Notes {
     /** The newest note at this key, if its version is at least the given one. */
     @Nullable
     Note newest(long cell, ItemName name, long version) {
+        if (highestVersion < version) {
+            return null;
+        }
         for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
             NotePage page = pages.get(i);
             for (int end = page.highestVersion < version ? 0 : page.end(); end > 0; end = page.previous(end)) {

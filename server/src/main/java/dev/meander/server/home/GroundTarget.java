@@ -60,7 +60,11 @@ final class GroundTarget {
     /** Why the range last said that it was unavailable, until it has a leader again. */
     private @Nullable String cause;
 
+    /** When the last request that succeeded was sent. */
     private long heardNanos = LONG_AGO;
+    /** When its reply came, or before any, when this was made. */
+    private long answeredNanos;
+
     private long probedNanos = LONG_AGO;
     private long lostNanos;
     private int turn;
@@ -74,6 +78,7 @@ final class GroundTarget {
         this.caller = caller;
         this.hint = hint;
         this.key = key;
+        this.answeredNanos = services.loop().nanos();
         this.node = hint.getLeader() != 0 ? hint.getLeader() : nextVoter(0);
     }
 
@@ -92,7 +97,9 @@ final class GroundTarget {
             return null;
         }
         services.counters().count(WRITES_GROUND_BEHIND);
-        return heardLately(nowNanos)
+        // A batch waits out the first and fails on the second, so a range that is merely new or slow must get the
+        // first.
+        return nowNanos - answeredNanos < GroundCaller.NO_MAJORITY_NANOS
                 ? Wire.failure(Failure.Code.OVERLOADED, "range " + id() + " is behind with its writes")
                 : Wire.failure(
                         Failure.Code.UNAVAILABLE,
@@ -220,6 +227,7 @@ final class GroundTarget {
     private void taken(Call call, StepReply reply) {
         long now = services.loop().nanos();
         heardNanos = Math.max(heardNanos, call.sentNanos);
+        answeredNanos = now;
         pace.answered(call.sentNanos, now);
         if (pace.isLate(now)) {
             survey();
@@ -255,6 +263,7 @@ final class GroundTarget {
         }
         probes = new ArrayList<>();
         heardNanos = Math.max(heardNanos, probedNanos);
+        answeredNanos = services.loop().nanos();
         reply.getStepReply().getHintsList().forEach(services.map()::learn);
         lead(asked);
         survey();

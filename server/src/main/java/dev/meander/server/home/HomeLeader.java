@@ -13,6 +13,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.HomeState.Decision;
+import dev.meander.server.home.HomeState.Pending;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
@@ -105,11 +106,11 @@ final class HomeLeader {
         if (!resumed && replica.applied() >= inheritedIndex) {
             resumed = true;
             services.clock().observe(state.highestVersion());
-            state.pending().forEach((name, change) -> {
+            state.pending().forEach((name, pending) -> {
                 services.counters().count(CHANGES_RESUMED);
                 Turn turn = new Turn(name);
                 turns.put(name, turn);
-                turn.drive(change);
+                turn.drive(pending);
             });
         }
         if (!early.isEmpty() && isReady()) {
@@ -201,13 +202,13 @@ final class HomeLeader {
         services.clock().observe(state.highestVersion());
         int next = 0;
         for (Turn turn : again) {
-            turn.drive(requireNonNull(decisions[next++].change(), "a pending change has vanished"));
+            turn.drive(requireNonNull(decisions[next++].pending(), "a pending change has vanished"));
         }
         for (Turn turn : writes) {
             Decision decision = decisions[next++];
-            turn.existed = decision.result().getExisted();
-            if (decision.change() != null) {
-                turn.drive(decision.change());
+            turn.existed = decision.existed();
+            if (decision.pending() != null) {
+                turn.drive(decision.pending());
             } else {
                 services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
                 turn.finish(decision.result());
@@ -229,8 +230,9 @@ final class HomeLeader {
         @Nullable
         Request request;
 
+        /** Null until it is logged. */
         @Nullable
-        Change change;
+        Pending pending;
 
         long cell;
         /** When it began, and later when it went to the ground. */
@@ -238,6 +240,7 @@ final class HomeLeader {
 
         boolean proposed;
         boolean existed;
+        boolean departing;
 
         Turn(ItemName name) {
             this.name = name;
@@ -258,7 +261,8 @@ final class HomeLeader {
         void begin(Request next) {
             request = next;
             proposed = false;
-            change = null;
+            pending = null;
+            departing = false;
             waitingNanos = services.loop().nanos();
             Write write = next.write;
             cell = write.getDelete() ? HomeRow.NOWHERE : Geo.cell(write.getLat(), write.getLon());
@@ -293,11 +297,11 @@ final class HomeLeader {
             }
         }
 
-        void drive(Change logged) {
-            change = logged;
+        void drive(Pending logged) {
+            pending = logged;
             proposed = true;
             waitingNanos = services.loop().nanos();
-            ground.send(keyOf(logged), logged, this);
+            ground.send(stepKey(), logged.change, this);
         }
 
         @Override
@@ -307,15 +311,19 @@ final class HomeLeader {
 
         @Override
         public void stepped(StepReply.Result result, long floor) {
-            Change current = requireNonNull(change);
+            Pending current = requireNonNull(pending);
             switch (result) {
                 case ARRIVED -> {
-                    state.markArrived(name);
+                    current.arrived = true;
+                    departing = true;
                     services.counters().count(MOVES_ACROSS_RANGES);
-                    Change departure =
-                            current.toBuilder().clearArrive().clearValue().build();
-                    change = departure;
-                    ground.send(keyOf(departure), departure, this);
+                    ground.send(
+                            stepKey(),
+                            current.change.toBuilder()
+                                    .clearArrive()
+                                    .clearValue()
+                                    .build(),
+                            this);
                 }
                 case BELOW_FLOOR -> {
                     services.counters().count(FLOOR_REFUSALS);
@@ -324,26 +332,24 @@ final class HomeLeader {
                     flushSoon();
                 }
                 case DONE -> {
-                    state.markArrived(name);
+                    current.arrived = true;
                     done.add(place());
-                    finish(WriteResult.newBuilder()
-                            .setVersion(current.getVersion())
-                            .setExisted(existed)
-                            .build());
+                    finish(current.result(existed));
                 }
                 // Only a newer leader can have gone further, and it does so only when this change is done.
                 default -> end();
             }
         }
 
-        Key keyOf(Change step) {
-            return name.groundKey(step.getArrive() ? step.getCell() : step.getOrigin());
+        Key stepKey() {
+            Change change = requireNonNull(pending).change;
+            return name.groundKey(change.getArrive() && !departing ? change.getCell() : change.getOrigin());
         }
 
         Place place() {
             return Place.newBuilder()
                     .setName(name.toWire())
-                    .setVersion(requireNonNull(change).getVersion())
+                    .setVersion(requireNonNull(pending).change.getVersion())
                     .build();
         }
 
@@ -362,15 +368,15 @@ final class HomeLeader {
         }
 
         void giveUpIfStuck(long nowNanos) {
-            if (change != null && nowNanos - waitingNanos > STUCK_NANOS) {
-                String cause = ground.describeOwner(keyOf(change)) + " has yet to take an earlier change of this item";
+            if (pending != null && nowNanos - waitingNanos > STUCK_NANOS) {
+                String cause = ground.describeOwner(stepKey()) + " has yet to take an earlier change of this item";
                 answer(failed(Wire.failure(Failure.Code.IN_DOUBT, cause)));
                 answerQueued(failed(Wire.failure(Failure.Code.UNAVAILABLE, cause)));
             }
         }
 
         boolean isHeld(long nowNanos) {
-            return nowNanos - waitingNanos > GroundPace.LATE_NANOS && (change != null || !proposed);
+            return nowNanos - waitingNanos > GroundPace.LATE_NANOS && (pending != null || !proposed);
         }
 
         void reportIfHeld(long nowNanos, Consumer<Request> held) {

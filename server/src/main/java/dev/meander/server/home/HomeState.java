@@ -18,12 +18,9 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +34,35 @@ public final class HomeState implements RangeState {
     private static final Decision STALE =
             refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
 
-    /** What became of one logged write. With a change, the result holds only once the ground has followed it. */
-    record Decision(WriteResult result, @Nullable Change change, boolean repeated) {}
+    /** A change that is logged, and not yet logged as done. */
+    static final class Pending {
+        final Change change;
+        /** Whether this replica, as leader, has seen it arrive. Not replicated. */
+        boolean arrived;
+
+        Pending(Change change) {
+            this.change = change;
+        }
+
+        WriteResult result(boolean existed) {
+            return WriteResult.newBuilder()
+                    .setVersion(change.getVersion())
+                    .setExisted(existed)
+                    .build();
+        }
+    }
+
+    /** What became of one logged write: it is either settled, or pending until the ground has followed. */
+    record Decision(@Nullable WriteResult settled, @Nullable Pending pending, boolean existed, boolean repeated) {
+        WriteResult result() {
+            return pending == null ? requireNonNull(settled) : pending.result(existed);
+        }
+    }
 
     private Span span;
     private @Nullable HomeTable table;
     private @Nullable LayerCounts counts;
-    private final Map<ItemName, Change> pending = new LinkedHashMap<>();
-    /** The pending changes that this replica, as leader, has seen arrive. Not replicated. */
-    private final Set<ItemName> arrived = new HashSet<>();
+    private final Map<ItemName, Pending> pending = new LinkedHashMap<>();
 
     private long items;
     private long bytes;
@@ -62,27 +79,23 @@ public final class HomeState implements RangeState {
         this.bytes = meta.getBytes();
         this.highestVersion = meta.getMark();
         this.forgotten = meta.getForgotten();
-        meta.getPendingList().forEach(change -> pending.put(ItemName.of(change.getName()), change));
+        meta.getPendingList().forEach(change -> pending.put(ItemName.of(change.getName()), new Pending(change)));
     }
 
     HomeTable table() {
         return requireNonNull(table, "not resident");
     }
 
-    /** The changes that are logged but not logged as done. A view. */
-    Map<ItemName, Change> pending() {
+    /** A view. */
+    Map<ItemName, Pending> pending() {
         return pending;
-    }
-
-    void markArrived(ItemName name) {
-        arrived.add(name);
     }
 
     /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. */
     @Nullable
     Change arrived(byte[] name) {
-        ItemName item = arrived.isEmpty() ? null : new ItemName(name);
-        return item != null && arrived.contains(item) ? pending.get(item) : null;
+        Pending found = pending.isEmpty() ? null : pending.get(new ItemName(name));
+        return found != null && found.arrived ? found.change : null;
     }
 
     /** Changes that are logged count, whether or not the ground has followed yet. */
@@ -106,21 +119,19 @@ public final class HomeState implements RangeState {
         }
         HomeBatch batch = command.getHome();
         for (Place done : batch.getDoneList()) {
-            ItemName name = ItemName.of(done.getName());
-            Change change = pending.get(name);
-            if (change != null && change.getVersion() == done.getVersion()) {
-                pending.remove(name);
-                arrived.remove(name);
-            }
+            pending.computeIfPresent(
+                    ItemName.of(done.getName()),
+                    (name, found) -> found.change.getVersion() == done.getVersion() ? null : found);
         }
-        List<Decision> decisions = new ArrayList<>(batch.getAgainCount() + batch.getWritesCount());
-        for (Place again : batch.getAgainList()) {
-            decisions.add(renumber(again, batch.getClock(), changes));
+        int again = batch.getAgainCount();
+        Decision[] decisions = new Decision[again + batch.getWritesCount()];
+        for (int i = 0; i < again; i++) {
+            decisions[i] = renumber(batch.getAgain(i), batch.getClock(), changes);
         }
         for (int i = 0; i < batch.getWritesCount(); i++) {
-            decisions.add(decide(batch.getWrites(i), batch.getCells(i), batch.getClock(), changes));
+            decisions[again + i] = decide(batch.getWrites(i), batch.getCells(i), batch.getClock(), changes);
         }
-        return decisions.toArray(Decision[]::new);
+        return decisions;
     }
 
     private Decision decide(Write write, long cell, long clock, Changes changes) {
@@ -131,7 +142,7 @@ public final class HomeState implements RangeState {
         HomeRow row = table().get(name);
         Receipt last = row.receiptOf(write.getClient(), forgotten);
         if (last != null && last.stamp() == write.getStamp()) {
-            return new Decision(result(last), null, true);
+            return new Decision(result(last), null, last.existed(), true);
         }
         // A write's version is above its stamp, so any write whose receipt has expired fails the second test.
         if ((last != null && write.getStamp() < last.stamp()) || write.getStamp() < forgotten) {
@@ -147,7 +158,7 @@ public final class HomeState implements RangeState {
         List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
         if (conflict || (write.getDelete() && !row.exists())) {
             store(name, row, new HomeRow(row.cell(), row.version(), receipts), changes);
-            return new Decision(result(receipt), null, false);
+            return new Decision(result(receipt), null, row.exists(), false);
         }
         long to = write.getDelete() ? HomeRow.NOWHERE : cell;
         Change.Builder change = Change.newBuilder().setName(write.getName()).setVersion(version);
@@ -163,30 +174,31 @@ public final class HomeState implements RangeState {
         if (row.exists() && row.cell() != to) {
             change.setOrigin(row.cell());
         }
-        Change logged = change.build();
+        Pending logged = new Pending(change.build());
         pending.put(name, logged);
         store(name, row, new HomeRow(to, version, receipts), changes);
-        return new Decision(result(receipt), logged, false);
+        return new Decision(null, logged, row.exists(), false);
     }
 
     /** Gives a change that met a floor a newer version. */
     private Decision renumber(Place again, long clock, Changes changes) {
         ItemName name = ItemName.of(again.getName());
-        Change old = pending.get(name);
-        if (old == null || old.getVersion() != again.getVersion()) {
+        Pending old = pending.get(name);
+        if (old == null || old.change.getVersion() != again.getVersion()) {
             return MISROUTED;
         }
         long version = nextVersion(clock);
-        Change change = old.toBuilder().setVersion(version).build();
-        pending.put(name, change);
+        Pending renumbered =
+                new Pending(old.change.toBuilder().setVersion(version).build());
+        pending.put(name, renumbered);
         HomeRow row = table().get(name);
         List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
-                .map(r -> r.version() == old.getVersion()
+                .map(r -> r.version() == again.getVersion()
                         ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
                         : r)
                 .toList();
         store(name, row, new HomeRow(row.cell(), version, receipts), changes);
-        return new Decision(WriteResult.getDefaultInstance(), change, false);
+        return new Decision(null, renumbered, true, false);
     }
 
     private long nextVersion(long atLeast) {
@@ -219,7 +231,7 @@ public final class HomeState implements RangeState {
 
     private static Decision refusal(Failure.Code code, String message) {
         return new Decision(
-                WriteResult.newBuilder().setFailure(Wire.failure(code, message)).build(), null, false);
+                WriteResult.newBuilder().setFailure(Wire.failure(code, message)).build(), null, false, false);
     }
 
     @Override
@@ -243,7 +255,8 @@ public final class HomeState implements RangeState {
                 .setBytes(bytes)
                 .setMark(highestVersion)
                 .setForgotten(forgotten)
-                .addAllPending(pending.values())
+                .addAllPending(
+                        pending.values().stream().map(each -> each.change).toList())
                 .build();
     }
 
@@ -314,14 +327,13 @@ public final class HomeState implements RangeState {
                 .clearPending()
                 .addAllPending(pending.entrySet().stream()
                         .filter(entry -> !entry.getKey().homeKey().isBefore(from))
-                        .map(Map.Entry::getValue)
+                        .map(entry -> entry.getValue().change)
                         .toList())
                 .build();
         HomeState right = new HomeState(new Span(from, span.end()), meta);
         right.table = moved;
         counts = null;
         pending.keySet().removeAll(right.pending.keySet());
-        arrived.retainAll(pending.keySet());
         items -= totals[0];
         bytes -= totals[1];
         span = new Span(span.start(), from);
@@ -341,8 +353,8 @@ public final class HomeState implements RangeState {
     @Override
     public long unforgottenMark() {
         long mark = highestVersion;
-        for (Change change : pending.values()) {
-            mark = Math.min(mark, change.getVersion() - 1);
+        for (Pending each : pending.values()) {
+            mark = Math.min(mark, each.change.getVersion() - 1);
         }
         mark = Math.max(mark, highestVersion - MAX_HELD_BACK_MICROS);
         return mark > forgotten ? mark : 0;

@@ -48,7 +48,7 @@ final class Applier {
             LogEntry entry = raft.entry(applied + 1);
             Command command = leadership == null ? null : leadership.proposed(applied + 1);
             if (command == null) {
-                command = Protos.parse(Command.parser(), entry.getCommand());
+                command = Protos.parseInPlace(Command.parser(), entry.getCommand());
             }
             if (needsRows(command) && (!replica.use(nowNanos) || replicas.persistence.isBacklogged())) {
                 return;

@@ -11,6 +11,9 @@ final class Pacer {
     /** The two clocks differ in rate, so a longer hold would blur the round trip. */
     private static final long MAX_HELD_NANOS = 50_000_000;
 
+    /** On one machine the round trip is less than the work of a round. */
+    private static final long MIN_PACE_NANOS = 250_000;
+
     private static final long DEAR_TRIP_NANOS = 1_000_000;
 
     private final long maxPaceNanos;
@@ -52,6 +55,6 @@ final class Pacer {
     }
 
     private long paceNanos() {
-        return Math.min(maxPaceNanos, roundTrip.nanos());
+        return Math.min(maxPaceNanos, Math.max(MIN_PACE_NANOS, roundTrip.nanos()));
     }
 }
