@@ -131,7 +131,7 @@ public final class Replica {
 
     /** {@code repeatedMicros} is the part of the work that every server which the search needs has too. */
     public void recordRead(Area area, double micros, double repeatedMicros) {
-        idle = false;
+        replicas.stir(this);
         reader.readMicros.add(micros);
         if (area instanceof Circle circle) {
             leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle, micros, repeatedMicros));
@@ -234,7 +234,7 @@ public final class Replica {
     }
 
     void wake() {
-        idle = false;
+        replicas.stir(this);
         replicas.wake(this);
     }
 
@@ -273,7 +273,7 @@ public final class Replica {
         for (int i = idle ? replicas.cadence.turn() : 1; i > 0; i--) {
             state.tidy(replicas.persistence.changes());
         }
-        wake();
+        replicas.wake(this);
         idle = settled && tickedIndex == applied() && tickedIndex == raft.lastIndex();
         tickedIndex = raft.lastIndex();
     }

@@ -55,6 +55,9 @@ public final class Replicas {
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
     private boolean flushScheduled;
     private long ticks;
+    /** Some replica may not be idle. */
+    private boolean stirring = true;
+
     private boolean importing;
 
     /** {@code staleDisk} is told when a peer proves that this disk has gone back in time. */
@@ -192,22 +195,36 @@ public final class Replicas {
         strain.tick(now);
         witness.tick(now);
         syncs.tick();
-        boolean calm = peers.tick(now);
-        for (Replica replica : List.copyOf(all())) {
-            if (replica.standing == Standing.UNCONFIRMED && witness.confirms(replica)) {
-                activate(replica);
+        boolean all = !peers.tick(now) || turn;
+        if (all || stirring) {
+            stirring = false;
+            for (Replica replica : List.copyOf(all())) {
+                tick(replica, now, all);
+                if (turn) {
+                    removeIfGarbage(replica);
+                }
             }
-            if (replica.standing == Standing.ACTIVE && (turn || !calm || !replica.idle)) {
-                replica.tick(now);
-            }
-            if (turn) {
-                removeIfGarbage(replica);
-            }
+            residency.tick(now);
         }
         inbox.tick(now);
         snapshotReceiver.tick(now);
-        residency.tick(now);
         persistence.tick(now);
+    }
+
+    private void tick(Replica replica, long nowNanos, boolean evenIfIdle) {
+        if (replica.standing == Standing.UNCONFIRMED && witness.confirms(replica)) {
+            activate(replica);
+        }
+        if (replica.standing == Standing.ACTIVE && (evenIfIdle || !replica.idle)) {
+            replica.tick(nowNanos);
+        }
+        stirring |= !replica.idle;
+    }
+
+    /** Gives the replica every tick again. */
+    void stir(Replica replica) {
+        replica.idle = false;
+        stirring = true;
     }
 
     long ticks() {
@@ -332,6 +349,7 @@ public final class Replicas {
 
     private Replica add(Replica replica) {
         checkState(overlapping(replica.span()).isEmpty(), "range %s overlaps another replica", replica.id());
+        stir(replica);
         byId.put(replica.id(), replica);
         byStart.put(replica.span().start(), replica);
         services.map().learn(replica.hint());
