@@ -1,6 +1,7 @@
 package dev.meander.client;
 
 import dev.meander.geo.Area;
+import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import java.util.ArrayList;
@@ -24,14 +25,12 @@ abstract class DistinctRows implements Results {
 
     @Override
     public final void add(List<Chunk> chunks, boolean mayRepeat, boolean alone) {
-        if (alone && !mayRepeat) {
+        if (alone && (!mayRepeat || areDistinct(chunks))) {
             deliver(chunks);
             return;
         }
         if (seen == null) {
-            seen = new SeenNames(
-                    random.nextLong(),
-                    chunks.stream().mapToInt(chunk -> chunk.count).sum());
+            seen = new SeenNames(random.nextLong(), count(chunks));
         }
         List<Chunk> fresh = new ArrayList<>(chunks.size());
         for (Chunk chunk : chunks) {
@@ -48,6 +47,34 @@ abstract class DistinctRows implements Results {
     @Override
     public final Area area() {
         return area;
+    }
+
+    /** Repeats are rare, and ruling them out takes a third of the time of remembering names. May wrongly say no. */
+    private boolean areDistinct(List<Chunk> chunks) {
+        IdHash hasher = new IdHash(random.nextLong());
+        int[] prints = new int[4 * Integer.highestOneBit(1 + count(chunks) * 3 / 2)];
+        for (Chunk chunk : chunks) {
+            int layer = chunk.layer.hashCode();
+            int at = chunk.idsAt;
+            for (int row = 0; row < chunk.count; row++) {
+                int end = at + Rows.idBytes(chunk.rows, chunk.headerAt(row));
+                long hash = hasher.of(chunk.rows, at, end) + 2L * layer;
+                int print = (int) hash | 1;
+                int slot = (int) (hash >>> 32) & (prints.length - 1);
+                for (; prints[slot] != 0; slot = (slot + 1) & (prints.length - 1)) {
+                    if (prints[slot] == print) {
+                        return false;
+                    }
+                }
+                prints[slot] = print;
+                at = end;
+            }
+        }
+        return true;
+    }
+
+    private static int count(List<Chunk> chunks) {
+        return chunks.stream().mapToInt(chunk -> chunk.count).sum();
     }
 
     private static void cutAround(BitSet repeats, Chunk chunk, List<Chunk> into) {

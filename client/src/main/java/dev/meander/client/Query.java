@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import com.google.common.math.IntMath;
 import dev.meander.client.OpenGround.Division;
 import dev.meander.client.OpenGround.Piece;
 import dev.meander.client.routing.Peer;
@@ -34,6 +35,8 @@ class Query extends GroundRead<Piece> {
     static final int MAX_PIECES = 512;
     /** Enough pages in flight to keep the client busy; more would only delay the small replies queued behind them. */
     private static final int MAX_PAGE_ASKS = 4;
+    /** An answer in one reply needs no notes, no table of names and no further round trips. */
+    private static final int PAGES_IN_SOLE_REPLY = 4;
 
     final Search search;
     final OpenGround ground;
@@ -171,6 +174,9 @@ class Query extends GroundRead<Piece> {
         asked = true;
         QueryRequest.Builder request =
                 request().setWindowMicros(window.microsToAsk(sole)).setLaterPage(paging);
+        if (sole) {
+            request.setPageBytes(IntMath.saturatedMultiply(request.getPageBytes(), PAGES_IN_SOLE_REPLY));
+        }
         SpanSet spans = new SpanSet();
         for (Piece piece : pieces) {
             trace.visited(piece.route());

@@ -21,9 +21,11 @@ final class SeenNames {
     private static final int GROUP = 64;
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
+    private record Hashes(IdHash print, IdHash extra) {}
+
     private final long seed;
     private final Segment[] segments = new Segment[SEGMENTS];
-    private final Map<String, Long> salts = new HashMap<>();
+    private final Map<String, Hashes> byLayer = new HashMap<>();
     private final long[] groupPrints = new long[GROUP];
     private final int[] groupExtras = new int[GROUP];
 
@@ -42,15 +44,15 @@ final class SeenNames {
     /** Adds every name of the chunk, and gives the positions of the rows whose names were there already. */
     BitSet addAll(Chunk chunk) {
         BitSet repeats = new BitSet(0);
-        long salt = salt(chunk.layer);
+        Hashes hashes = hashesOf(chunk.layer);
         byte[] rows = chunk.rows;
         int at = chunk.idsAt;
         for (int first = 0; first < chunk.count; first += GROUP) {
             int size = Math.min(GROUP, chunk.count - first);
             for (int i = 0; i < size; i++) {
                 int end = at + Rows.idBytes(rows, chunk.headerAt(first + i));
-                groupPrints[i] = IdHash.of(salt, rows, at, end);
-                groupExtras[i] = (int) IdHash.of(salt + ODD, rows, at, end);
+                groupPrints[i] = hashes.print.of(rows, at, end);
+                groupExtras[i] = (int) hashes.extra.of(rows, at, end);
                 at = end;
             }
             // With no branch between them, a group's cache misses overlap instead of coming one after another.
@@ -69,9 +71,9 @@ final class SeenNames {
     }
 
     boolean contains(ItemName name) {
-        long salt = salt(name.layer());
-        long print = IdHash.of(salt, name.bytes(), name.idOffset(), name.bytes().length);
-        int extra = (int) IdHash.of(salt + ODD, name.bytes(), name.idOffset(), name.bytes().length);
+        Hashes hashes = hashesOf(name.layer());
+        long print = hashes.print.of(name.bytes(), name.idOffset(), name.bytes().length);
+        int extra = (int) hashes.extra.of(name.bytes(), name.idOffset(), name.bytes().length);
         return segment(extra).contains(print, tag(extra));
     }
 
@@ -88,8 +90,9 @@ final class SeenNames {
     }
 
     /** Keeps the same id in two layers apart. */
-    private long salt(String layer) {
-        return salts.computeIfAbsent(layer, key -> seed + 2 * salts.size() * ODD);
+    private Hashes hashesOf(String layer) {
+        long own = seed + 2 * byLayer.size() * ODD;
+        return byLayer.computeIfAbsent(layer, key -> new Hashes(new IdHash(own), new IdHash(own + ODD)));
     }
 
     private static int tag(int extra) {
@@ -121,10 +124,15 @@ final class SeenNames {
         }
 
         boolean add(long print, int tag) {
-            if (contains(print, tag)) {
+            int bucket = home(print);
+            long word = tags[bucket];
+            if ((matches(word, tag) | word >>> 56) == 0) {
+                fill(bucket, word, print, tag);
+            } else if (contains(print, tag)) {
                 return false;
+            } else {
+                put(print, tag);
             }
-            put(print, tag);
             if (room == 0) {
                 grow();
             }
@@ -134,9 +142,7 @@ final class SeenNames {
         boolean contains(long print, int tag) {
             for (int bucket = home(print); ; bucket = after(bucket)) {
                 long word = tags[bucket];
-                long differing = word ^ (tag * ONES);
-                // Marks each zero byte, and at times one above it, which the test inside rules out.
-                for (long marks = (differing - ONES) & ~differing & HIGHS; marks != 0; marks &= marks - 1) {
+                for (long marks = matches(word, tag); marks != 0; marks &= marks - 1) {
                     int slot = Long.numberOfTrailingZeros(marks) / 8;
                     if (prints[bucket * SLOTS + slot] == print && tagAt(word, slot) == tag) {
                         return true;
@@ -158,8 +164,12 @@ final class SeenNames {
             while (used(tags[bucket]) == SLOTS) {
                 bucket = after(bucket);
             }
-            int slot = used(tags[bucket]);
-            tags[bucket] |= (long) tag << (8 * slot);
+            fill(bucket, tags[bucket], print, tag);
+        }
+
+        private void fill(int bucket, long word, long print, int tag) {
+            int slot = used(word);
+            tags[bucket] = word | (long) tag << (8 * slot);
             prints[bucket * SLOTS + slot] = print;
             room--;
         }
@@ -184,6 +194,12 @@ final class SeenNames {
 
         private int after(int bucket) {
             return bucket + 1 == tags.length ? 0 : bucket + 1;
+        }
+
+        /** Marks each byte that holds the tag, and at times one above it. */
+        private static long matches(long word, int tag) {
+            long differing = word ^ (tag * ONES);
+            return (differing - ONES) & ~differing & HIGHS;
         }
 
         private static int used(long word) {

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One page of everything in an area. Parts are read in key order, and each layer's tree is pruned by its boxes. */
 final class AreaSearch {
-    /** Blocks that one page may look at. That is 16,000 rows, and 0.4 ms if every one needs the exact test. */
-    private static final int MAX_BLOCKS = 256;
+    /** The work of one page, in blocks taken whole. That is 0.6 ms if every row needs the exact test. */
+    private static final int MAX_WORK = 1536;
+
+    private static final int SIEVED_BLOCK_WORK = 4;
     /** However many layers share that allowance, each gets far enough to make a page worth its round trip. */
-    private static final int MIN_BLOCKS_PER_LAYER = 4;
+    private static final int MIN_WORK_PER_LAYER = 16;
 
     private final Area area;
     private final Sieve sieve;
@@ -26,13 +28,13 @@ final class AreaSearch {
 
     private @Nullable GroundIndex firstWithRows;
     private boolean mayRepeat;
-    private int blocksRead;
+    private int work;
 
     // The keys of the current part that are still wanted, and where the current layer must give up.
     private Key start = Key.FIRST;
     private Key stop = Key.FIRST;
     private long byteLimit;
-    private int blockLimit;
+    private int workLimit;
 
     AreaSearch(Area area, Collection<String> layerNames, int pageBytes, Hits hits, SpanSet answered) {
         this.area = area;
@@ -48,7 +50,7 @@ final class AreaSearch {
     boolean run(Survey survey) {
         for (Span covered : area.covering()) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
-                if (hits.bytes() >= enoughBytes || blocksRead >= MAX_BLOCKS || !read(part)) {
+                if (hits.bytes() >= enoughBytes || work >= MAX_WORK || !read(part)) {
                     return false;
                 }
             }
@@ -65,10 +67,10 @@ final class AreaSearch {
         stop = part.span().end();
         long bytesBefore = hits.bytes();
         Collection<Layer> layers = part.index().layers(layerNames);
-        int blocksEach = Math.max(MIN_BLOCKS_PER_LAYER, (MAX_BLOCKS - blocksRead) / Math.max(1, layers.size()));
+        int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work) / Math.max(1, layers.size()));
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;
-            blockLimit = blocksRead + blocksEach;
+            workLimit = work + workEach;
             if (!descend(layer, layer.root, true, false)) {
                 hits.keepBefore(stop);
             }
@@ -115,7 +117,7 @@ final class AreaSearch {
                 if (!descend(layer, child, childStraddles, childInside)) {
                     return false;
                 }
-            } else if ((hits.bytes() >= byteLimit || blocksRead >= blockLimit) && start.isBefore(branch.key(slot))) {
+            } else if ((hits.bytes() >= byteLimit || work >= workLimit) && start.isBefore(branch.key(slot))) {
                 stop = branch.key(slot);
                 return false;
             } else {
@@ -126,7 +128,7 @@ final class AreaSearch {
     }
 
     private void scan(Layer layer, Block block, boolean straddles, boolean inside) {
-        blocksRead++;
+        work += inside ? 1 : SIEVED_BLOCK_WORK;
         long rows = straddles ? Block.range(block.rank(start), block.rank(stop)) : Block.first(block.size);
         if (!inside && rows != 0) {
             rows = sieve.select(block, rows);

@@ -30,6 +30,7 @@ final class Block extends Node {
     private static final int MAX_ID_BYTES = (1 << ID_BITS) - 1;
     private static final int FIXED_BYTES = Long.BYTES + HEADER_BYTES;
     private static final int OBJECT_BYTES = 40;
+    private static final IdHash ID_HASH = new IdHash(0);
     private static final byte[] EMPTY = {};
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -100,8 +101,8 @@ final class Block extends Node {
     }
 
     /** Cheaper than the key's hash, for finding repeats. */
-    long idHash(int row, long seed) {
-        return IdHash.of(seed, data, idAt(row), idAt(row + 1));
+    long idHash(int row) {
+        return ID_HASH.of(data, idAt(row), idAt(row + 1));
     }
 
     double lat(int row) {
@@ -166,8 +167,9 @@ final class Block extends Node {
 
     /** Replaces a row if the new one has the same size and position. */
     boolean overwrite(int at, byte[] row) {
-        boolean fits =
-                offset(at + 1) - offset(at) == lengthsOf(row) && lat(at) == Rows.lat(row, 0) && lon(at) == Rows.lon(row, 0);
+        boolean fits = offset(at + 1) - offset(at) == lengthsOf(row)
+                && lat(at) == Rows.lat(row, 0)
+                && lon(at) == Rows.lon(row, 0);
         if (fits) {
             fill(at, row);
         }
@@ -296,7 +298,8 @@ final class Block extends Node {
         open(seam, added, lengths);
         byte[] source = other.data;
         System.arraycopy(source, valueBytes(otherStart), data, valueBytes(start), valueBytes(lengths));
-        System.arraycopy(source, other.cellsAt + Long.BYTES * from, data, cellsAt + Long.BYTES * seam, Long.BYTES * added);
+        System.arraycopy(
+                source, other.cellsAt + Long.BYTES * from, data, cellsAt + Long.BYTES * seam, Long.BYTES * added);
         System.arraycopy(source, other.headerAt(from), data, headerAt(seam), HEADER_BYTES * added);
         System.arraycopy(source, other.idAt(from), data, headerAt(size) + idBytes(start), idBytes(lengths));
         addToOffsets(seam, start - otherStart);

@@ -132,7 +132,8 @@ final class Frontier {
         if (!opened.prefetched) {
             // Siblings that are no farther off than a part of this child's height are likely to be wanted next.
             double height = (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) * METERS_PER_DEGREE;
-            Prefetch.children(branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), false);
+            Prefetch.children(
+                    branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), false);
             opened.prefetched = true;
         }
         switch (branch.children[slot]) {

@@ -109,7 +109,9 @@ final class Hits {
     /** The size of these rows in a reply. */
     int bytes(Block block, long chosen) {
         int lengths = block.lengths(chosen);
-        return Rows.HEADER_BYTES * Long.bitCount(chosen) + Block.idBytes(lengths) + (withValues ? Block.valueBytes(lengths) : 0);
+        return Rows.HEADER_BYTES * Long.bitCount(chosen)
+                + Block.idBytes(lengths)
+                + (withValues ? Block.valueBytes(lengths) : 0);
     }
 
     private static long upTo(Block block, Key key) {

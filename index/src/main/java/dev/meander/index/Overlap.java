@@ -33,7 +33,9 @@ final class Overlap {
 
     private static boolean anyHash(Node node, LongPredicate test) {
         for (int i = 0; i < node.size; i++) {
-            if (node instanceof Branch branch ? anyHash(branch.children[i], test) : test.test(((Block) node).idHash(i, 0))) {
+            if (node instanceof Branch branch
+                    ? anyHash(branch.children[i], test)
+                    : test.test(((Block) node).idHash(i))) {
                 return true;
             }
         }

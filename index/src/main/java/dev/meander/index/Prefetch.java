@@ -49,7 +49,10 @@ final class Prefetch {
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             Node child = branch.children[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
-                    ? lines(block.data, block.headerAt(0), withIds ? block.idAt(block.size) : block.headerAt(block.size))
+                    ? lines(
+                            block.data,
+                            block.headerAt(0),
+                            withIds ? block.idAt(block.size) : block.headerAt(block.size))
                     : lines(((Branch) child).boxes, Boxes.WIDTH * child.size);
         }
         keep(sum);

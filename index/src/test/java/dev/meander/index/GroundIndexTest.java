@@ -85,7 +85,8 @@ class GroundIndexTest {
         long before = threads.getCurrentThreadAllocatedBytes();
         items.forEach(ranges::put);
         // A new array at every other write would be 3,000 bytes a write.
-        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / items.size()).isLessThan(1200);
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / items.size())
+                .isLessThan(1200);
         assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(45);
     }
 
@@ -133,7 +134,8 @@ class GroundIndexTest {
     private static Probe colliding(Item item) {
         return new Probe(
                 item.cell(),
-                collidingHash(item.name().bytes(), item.name().idOffset(), item.name().bytes().length),
+                collidingHash(
+                        item.name().bytes(), item.name().idOffset(), item.name().bytes().length),
                 item.name().bytes(),
                 item.name().idOffset());
     }

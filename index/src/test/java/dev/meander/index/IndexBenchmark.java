@@ -59,7 +59,8 @@ final class IndexBenchmark {
         time("distance to it", CALLS, at(1000, circle -> circle.minDistanceMeters(neighbour(circle)) < 1000 ? 1 : 0));
         for (double meters : new double[] {51, 171, 543, 1760}) {
             time("radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search(0, "main")));
-            QueryRequest.Builder bare = QueryRequest.newBuilder().addLayers("main").setWithoutValues(true);
+            QueryRequest.Builder bare =
+                    QueryRequest.newBuilder().addLayers("main").setWithoutValues(true);
             time("no values, radius " + meters, meters < 200 ? CALLS : (int) (4e6 / meters), at(meters, search(bare)));
         }
         time("nearest 20 in 1 km", CALLS, at(1000, search(20, "main")));

@@ -13,11 +13,18 @@ public final class IdHash {
     private static final long OTHER_ODD = 0xD6E8FEB86659FD93L;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private IdHash() {}
+    private final long key;
+    private final long start;
+    private final long perByte;
 
-    public static long of(long seed, byte[] bytes, int from, int to) {
-        long key = fold(seed ^ OTHER_ODD, ODD);
-        long state = fold(key + to - from, OTHER_ODD);
+    public IdHash(long seed) {
+        key = fold(seed ^ OTHER_ODD, ODD);
+        start = fold(key ^ ODD, OTHER_ODD);
+        perByte = fold(start ^ OTHER_ODD, ODD) | 1;
+    }
+
+    public long of(byte[] bytes, int from, int to) {
+        long state = start + perByte * (to - from);
         int at = from;
         for (; to - at > 2 * Long.BYTES; at += 2 * Long.BYTES) {
             state = fold(word(bytes, at) ^ key, word(bytes, at + Long.BYTES) ^ state);

@@ -40,8 +40,10 @@ final class Meander implements Contender {
         for (String layer : List.of(Places.RARE, Places.PILE)) {
             List<Write> puts = new ArrayList<>();
             places.forEachExtra(layer, spot -> puts.add(put(layer, new Move(spot, places.world.value(0)))));
-            if (!clients.getFirst().batch(puts).stream().allMatch(Outcome::saved)) {
-                throw new IOException("could not load the layer " + layer);
+            for (Outcome outcome : clients.getFirst().batch(puts)) {
+                if (!outcome.saved()) {
+                    throw new IOException("could not load the layer " + layer + ": " + outcome);
+                }
             }
         }
     }

@@ -117,15 +117,18 @@ public final class QueryQueue {
 
     /** One large answer costs as much as thousands of small ones, so they are refused first, and before they are begun. */
     boolean admitLargeAnswer() {
-        long now = loop.nanos();
-        if (strain.crowdShare() < 1
-                || small.isBehind(now, MAX_BACKLOG_NANOS / 2)
-                || crowd.isBehind(now, MAX_BACKLOG_NANOS / 2)
-                || pages.isBehind(now, MAX_BACKLOG_NANOS / 4)) {
+        if (!hasRoomForLargeAnswer(loop.nanos())) {
             services.counters().count(QUERIES_OVERLOADED);
             return false;
         }
         return true;
+    }
+
+    boolean hasRoomForLargeAnswer(long nowNanos) {
+        return strain.crowdShare() >= 1
+                && !small.isBehind(nowNanos, MAX_BACKLOG_NANOS / 2)
+                && !crowd.isBehind(nowNanos, MAX_BACKLOG_NANOS / 2)
+                && !pages.isBehind(nowNanos, MAX_BACKLOG_NANOS / 4);
     }
 
     /** Whether reads are being refused while other work takes much of the loop. Writes must then be refused too. */

@@ -1,5 +1,6 @@
 package dev.meander.server.ground;
 
+import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
 import static dev.meander.index.Searcher.MAX_LIMIT;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
@@ -111,7 +112,7 @@ public final class QueryService {
             QueryRequest request, Area area, long nowNanos, long waitedNanos, boolean mayWait) {
         LeasedGround ground = new LeasedGround(replicas, request, nowNanos);
         QueryReply.Builder reply = QueryReply.newBuilder();
-        double radius = searcher.search(request, area, ground, reply);
+        double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
         if (ground.metColdRange() && mayWait) {
             return null;
         }
@@ -145,6 +146,15 @@ public final class QueryService {
         ground.used().forEach(replica -> replica.recordRead(area, micros / ranges, repeated / ranges));
         services.counters().count(QUERIES);
         return Message.newBuilder().setQueryReply(reply.setLoad(queue.load()));
+    }
+
+    /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
+    private QueryRequest affordable(QueryRequest request, long nowNanos) {
+        return request.getLimit() > 0
+                        || request.getPageBytes() <= DEFAULT_PAGE_BYTES
+                        || queue.hasRoomForLargeAnswer(nowNanos)
+                ? request
+                : request.toBuilder().setPageBytes(DEFAULT_PAGE_BYTES).build();
     }
 
     private double costMicros(QueryReply.Builder reply, long beganNanos) {
