@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides when and where a range splits: by size at the quantiles of its items, by load at those of the keys lately
- * written and the centres lately searched. Load counts as what it will be in a few seconds if it goes on rising.
+ * written and the centres lately searched. A crowd's load counts as what it will be in a few seconds if it goes on rising.
  */
 final class SplitPolicy {
     private static final int SAMPLE = 512;
@@ -105,7 +105,9 @@ final class SplitPolicy {
         tickNanos = nowNanos;
         earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
         double heat = policy().heat(now.writes(), now.readMicros());
-        double rise = Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros()));
+        double rise = replica.replicas().strain.isCrowded(replica)
+                ? Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros()))
+                : 0;
         forecast = measured && replica.kind() == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
         if (forecast <= 1) {
             coolNanos = nowNanos;
@@ -160,7 +162,7 @@ final class SplitPolicy {
     }
 
     private Policy policy() {
-        return replica.replicas().strain.policy();
+        return replica.replicas().strain.policyFor(replica);
     }
 
     private double loadWrites() {

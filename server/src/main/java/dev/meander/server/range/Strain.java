@@ -1,8 +1,8 @@
 package dev.meander.server.range;
 
-import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
+import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import java.util.function.DoubleSupplier;
@@ -25,8 +25,8 @@ public final class Strain {
     private static final double RISE_PER_PERIOD = 0.03;
     private static final double LATE_PER_TICK = 0.1;
 
-    /** A crowd's ground is searched this many times as much, for its size, as the server's ground as a whole. */
-    private static final double CROWD_DENSITY = 4;
+    /** A crowd's ground makes this many times as much work, for its size, as the server's ground as a whole. */
+    private static final double CROWD_DENSITY = 3.5;
     /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
     private static final long CHOKED_NANOS = 150_000_000;
 
@@ -46,7 +46,7 @@ public final class Strain {
 
     private double busy;
     private double speed = 1;
-    private double readMicrosPerItem;
+    private double workPerItem;
     private double crowdShare = 1;
 
     Strain(Replicas replicas) {
@@ -69,9 +69,10 @@ public final class Strain {
         return speed;
     }
 
+    /** Whether it has far more than its share of this server's work. Load that rises everywhere makes no crowd. */
     public boolean isCrowded(Replica replica) {
-        return replica.reader.readMicros.perSecond()
-                > CROWD_DENSITY * readMicrosPerItem * (double) replica.state().items();
+        return work(replica)
+                > CROWD_DENSITY * workPerItem * (double) replica.state().items();
     }
 
     /**
@@ -82,8 +83,9 @@ public final class Strain {
         return crowdShare;
     }
 
-    Policy policy() {
-        return policy;
+    /** Ground with no crowd on it keeps the configured limits: smaller pieces of it would be no easier to place. */
+    Policy policyFor(Replica replica) {
+        return speed < 1 && isCrowded(replica) ? policy : configured;
     }
 
     void tick(long nowNanos) {
@@ -96,36 +98,37 @@ public final class Strain {
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             periodNanos = nowNanos;
             busy = Math.max(meter.getAsDouble(), lateShare);
-            double shown = shownSpeed();
-            speed += (shown - speed) * (shown < speed ? FALL_PER_PERIOD : RISE_PER_PERIOD);
-            policy = configured.atSpeed(speed);
-            weighGround();
+            weigh();
         }
     }
 
-    private void weighGround() {
-        double readMicros = 0;
-        long items = 1;
-        for (Replica replica : replicas.overlapping(Span.GROUND)) {
-            readMicros += replica.reader.readMicros.perSecond();
-            items += replica.state().items();
-        }
-        readMicrosPerItem = readMicros / items;
-    }
-
-    private double shownSpeed() {
-        // Where every server holds every range, smaller pieces relieve nobody.
-        if (busy < LEAST_BUSY || services.map().servers().size() <= Policy.COPIES) {
-            return 1;
-        }
+    private void weigh() {
         double work = 0;
+        double groundWork = 0;
+        long items = 1;
         for (Replica replica : replicas.all()) {
-            // The writes that it leads stand for those that it follows too.
-            double writes = replica.leadership()
-                    .map(leader -> leader.splitPolicy.writesPerSecond())
-                    .orElse(0.0);
-            work += new Traffic(writes, replica.reader.readMicros.perSecond()).totalWork();
+            double own = work(replica);
+            work += own;
+            if (replica.kind() == RangeKind.GROUND) {
+                groundWork += own;
+                items += replica.state().items();
+            }
         }
-        return work < LEAST_WORK ? 1 : Math.clamp(work / busy / FULL_WORK, LEAST_SPEED, 1);
+        workPerItem = groundWork / items;
+        // Time to spare is no proof of speed, but the work done sets a floor at once, as when a server has warmed up.
+        double shown = Math.clamp(work / Math.max(busy, LEAST_BUSY) / FULL_WORK, LEAST_SPEED, 1);
+        // Where every server holds every range, smaller pieces relieve nobody.
+        boolean telling =
+                busy >= LEAST_BUSY && work >= LEAST_WORK && services.map().serverCount() > Policy.COPIES;
+        speed = Math.max(shown, speed + (telling ? (shown - speed) * FALL_PER_PERIOD : (1 - speed) * RISE_PER_PERIOD));
+        policy = configured.atSpeed(speed);
+    }
+
+    /** The writes that a server leads stand for those that it follows too. */
+    private static double work(Replica replica) {
+        double writes = replica.leadership()
+                .map(leader -> leader.splitPolicy.writesPerSecond())
+                .orElse(0.0);
+        return new Traffic(writes, replica.reader.readMicros.perSecond()).totalWork();
     }
 }
