@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -137,13 +138,15 @@ final class ImportCommand extends ClientCommand implements Report {
     }
 
     private void load(InputStream in) throws IOException {
-        try (MeanderClient client = cluster.connect()) {
+        // A client's thread sends rows half as fast as this one reads them.
+        try (MeanderClient client = cluster.connect();
+                MeanderClient second = cluster.connect()) {
             // Fails soon where there is no cluster, which the loader would wait for.
             client.async().ready().join();
             if (!noLayout && size() >= MIN_LAYOUT_BYTES) {
                 layOut(client);
             }
-            Loader loader = new Loader(client.async()::batch, PATIENCE);
+            Loader loader = new Loader(List.of(client.async()::batch, second.async()::batch), PATIENCE);
             transfer(in, loader, loader::finish, loader::saved);
         }
     }

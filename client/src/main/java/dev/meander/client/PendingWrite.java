@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.routing.LeaderSearch;
+import dev.meander.geo.Key;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,10 @@ final class PendingWrite {
     final Write write;
     final Caller caller;
     final int index;
+    // In a deep queue the write has left the cache by its next turn, and these spare fetching it.
+    private final long homeCell;
+    private final int bytes;
+
     long deadlineNanos;
     /** 0 until it is first sent. */
     long stamp;
@@ -51,11 +56,17 @@ final class PendingWrite {
         this.write = write;
         this.caller = caller;
         this.index = index;
+        this.homeCell = write.name.homeKey().cell();
+        this.bytes = OVERHEAD_BYTES + write.name.bytes().length + write.value.length;
         this.deadlineNanos = deadlineNanos;
     }
 
     int bytes() {
-        return OVERHEAD_BYTES + write.name.bytes().length + write.value.length;
+        return bytes;
+    }
+
+    Key homeKey() {
+        return new Key(homeCell, 0);
     }
 
     /** Two plain puts in a row need only the second to be sent. */

@@ -155,7 +155,7 @@ final class Writer {
         if (pending.done) {
             return;
         }
-        Route route = cluster.map.route(pending.write.name.homeKey());
+        Route route = cluster.map.route(pending.homeKey());
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, AsyncClient.CLOSED);
         } else if (pending.deadlineNanos <= now) {
@@ -199,7 +199,7 @@ final class Writer {
         if (lane.queue.isEmpty() || now < lane.notBeforeNanos) {
             return lane.queue.isEmpty();
         }
-        Route route = cluster.map.route(lane.queue.element().write.name.homeKey());
+        Route route = cluster.map.route(lane.queue.element().homeKey());
         if (route == null || route.range().getId() != lane.route.range().getId()) {
             empty(lane);
             return true;
@@ -212,7 +212,7 @@ final class Writer {
             for (PendingWrite pending; (pending = lane.queue.peek()) != null; lane.queue.remove()) {
                 if (pending.done
                         || pending.deadlineNanos <= now
-                        || !route.span().contains(pending.write.name.homeKey())) {
+                        || !route.span().contains(pending.homeKey())) {
                     ready.add(pending);
                 } else if (!sender.offer(peer, pending)) {
                     break;
@@ -299,7 +299,7 @@ final class Writer {
             scouted(pending, result);
         }
         if (!result.hasFailure()) {
-            cluster.outages.served(pending.write.name.homeKey());
+            cluster.outages.served(pending.homeKey());
             order.finish(pending, new Outcome(result.getVersion(), result.getExisted(), null));
             return;
         }
@@ -349,7 +349,7 @@ final class Writer {
     /** A lane that waits for its single write goes on at once. */
     private void scouted(PendingWrite pending, WriteResult result) {
         pending.scout = false;
-        Route route = cluster.map.route(pending.write.name.homeKey());
+        Route route = cluster.map.route(pending.homeKey());
         Lane lane = route == null ? null : lanes.get(route.range().getId());
         if (lane != null && lane.leaderless) {
             lane.leaderless = result.getFailure().getCode() == Failure.Code.MISROUTED;
@@ -358,7 +358,7 @@ final class Writer {
     }
 
     private void misrouted(PendingWrite pending, Peer peer, Failure failure) {
-        Route route = cluster.map.route(pending.write.name.homeKey());
+        Route route = cluster.map.route(pending.homeKey());
         LeaderSearch search = pending.tour != null ? pending.tour : route == null ? null : lane(route).search;
         if (route != null && search != null) {
             search.refusedBy(peer, route);

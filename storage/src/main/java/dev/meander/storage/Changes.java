@@ -16,6 +16,9 @@ public final class Changes {
 
     private static final int STEP_BYTES = 64;
 
+    /** A row's header, and the version and place in its value. */
+    private static final int ROW_OVERHEAD_BYTES = PackedRow.HEADER_BYTES + 24;
+
     /** Takes the changes in order. A row is identified by its key and name together. */
     public interface Target {
         void putRow(Key key, byte[] name, byte[] value);
@@ -47,6 +50,7 @@ public final class Changes {
     private final List<Step> steps = new ArrayList<>();
     private int rows;
     private long bytes;
+    private long liveBytes;
 
     /** Copies both arrays. */
     public void putRow(Key key, byte[] name, byte[] value) {
@@ -81,6 +85,18 @@ public final class Changes {
         chunks.addAll(other.chunks);
         rows += other.rows;
         bytes += other.bytes;
+    }
+
+    /**
+     * Tells the store about how many rows it holds after these changes, with how many bytes of names and values. It then
+     * spares itself merges that would free little. Too low a figure costs only that saving.
+     */
+    public void estimateLive(long rows, long bytes) {
+        liveBytes = bytes + rows * ROW_OVERHEAD_BYTES;
+    }
+
+    long liveBytes() {
+        return liveBytes;
     }
 
     /** Roughly the memory held; 0 only when there is no change. */

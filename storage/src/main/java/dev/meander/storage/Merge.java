@@ -20,10 +20,11 @@ record Merge(List<Run> inputs, int level, boolean whole, long bytes) {
     private static final int WHOLE_LEVEL = Integer.MAX_VALUE;
 
     /**
-     * The merges that are due, best first. All runs are merged once the oldest is no more than half of the store,
-     * which bounds dead rows. Short of that, {@link #WIDTH} runs of one level make one of the next.
+     * The merges that are due, best first. All runs are merged once neither the oldest nor the live rows are more
+     * than half of the store, which bounds dead rows and leaves a store that only grows alone. Short of that,
+     * {@link #WIDTH} runs of one level make one of the next.
      */
-    static List<Merge> due(List<Run> runs) {
+    static List<Merge> due(List<Run> runs, long liveBytes) {
         List<Merge> due = new ArrayList<>();
         if (runs.size() < 2) {
             return due;
@@ -33,8 +34,8 @@ record Merge(List<Run> inputs, int level, boolean whole, long bytes) {
         Run oldest = runs.getFirst();
         long kept = oldest.bytes()
                 - erased.spans().stream().mapToLong(oldest::bytesIn).sum();
-        if (bytes(runs) - kept >= Math.max(kept, MIN_WHOLE_BYTES)) {
-            due.add(new Merge(List.copyOf(runs), WHOLE_LEVEL, true, kept));
+        if (bytes(runs) - kept >= Math.max(kept, MIN_WHOLE_BYTES) && bytes(runs) / 2 >= liveBytes) {
+            due.add(new Merge(List.copyOf(runs), WHOLE_LEVEL, true, Math.max(kept, liveBytes)));
         }
         for (int end = runs.size(), start; end > 0; end = start) {
             int level = runs.get(end - 1).level;

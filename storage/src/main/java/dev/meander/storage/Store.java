@@ -39,6 +39,9 @@ final class Store implements AutoCloseable {
     private final ExecutorService mergeThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("disk-merge").daemon().factory());
     private long lastRun;
+    /** Unknown until the first checkpoint, which a server makes as it starts. */
+    private long liveBytes = Long.MAX_VALUE;
+
     private @Nullable Merging merging;
     private long nextMergeNanos = System.nanoTime();
 
@@ -73,6 +76,7 @@ final class Store implements AutoCloseable {
 
     /** Atomic and durable. */
     void write(Changes changes, Checkpoint checkpoint) throws IOException {
+        liveBytes = changes.liveBytes();
         NetChanges net = NetChanges.of(changes);
         if (net.touchesRows()) {
             long id = ++lastRun;
@@ -109,7 +113,7 @@ final class Store implements AutoCloseable {
             }
         }
         if (merging == null && System.nanoTime() - nextMergeNanos >= 0) {
-            for (Merge merge : Merge.due(runs)) {
+            for (Merge merge : Merge.due(runs, liveBytes)) {
                 if (space.fits(merge.bytes())) {
                     start(merge);
                     return;

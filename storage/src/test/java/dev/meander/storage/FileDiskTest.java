@@ -101,6 +101,26 @@ class FileDiskTest {
     }
 
     @Test
+    void aStoreThatOnlyGrowsIsNotRewrittenUntilHalfOfItIsDead() throws IOException {
+        File runs = dir.resolve("data/runs").toFile();
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            for (int i = 0; i < 14; i++) {
+                Changes changes = new Changes();
+                changes.putRow(new Key(i % 6, 0), new byte[1], new byte[4 << 20]);
+                int live = Math.min(i + 1, 6);
+                changes.estimateLive(live, live * (4L << 20));
+                driver.checkpoint(changes);
+                if (i == 10) {
+                    assertThat(driver.runUntil(() -> runs.list().length != 11, Duration.ofSeconds(1)))
+                            .isFalse();
+                }
+            }
+            assertThat(driver.runUntil(() -> runs.list().length <= 3, Duration.ofSeconds(20)))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void changesReplayInTheOrderGiven() {
         Changes changes = new Changes();
         assertThat(changes.bytes()).isZero();

@@ -8,6 +8,7 @@ import dev.meander.client.Write;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,13 +16,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves rows as fast as the cluster takes them, such that the last row of an id wins.
  *
- * <p>The client applies the writes of one id in order, so only a retry could overtake. After a failure, therefore, the
+ * <p>An id always goes through the same client, which applies its writes in order, so only a retry could overtake. After a failure, therefore, the
  * loader waits for everything in flight, forgets the failed rows that a later one has replaced, and saves the others
  * before it goes on. That pause is also its back-off.
  */
@@ -33,25 +33,30 @@ public final class Loader implements Consumer<Row> {
     /** Batches slower than this only queue up, ahead of other clients' writes and towards the timeout. */
     private static final long SLOW_NANOS = 1_000_000_000;
 
+    /** {@link dev.meander.client.AsyncClient#batch}. */
+    public interface Sender {
+        CompletableFuture<List<Outcome>> batch(List<Write> writes);
+    }
+
     private record Batch(List<Row> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
 
     private record Name(String layer, String id) {}
 
-    private final Function<List<Write>, CompletableFuture<List<Outcome>>> send;
+    private final List<Sender> senders;
     private final Duration patience;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
-    private List<Row> filling = new ArrayList<>();
+    private final List<Row> filling = new ArrayList<>();
     private int fillingBytes;
     private int window = 2;
     private volatile long saved;
     private long retried;
 
     /**
-     * @param send {@link dev.meander.client.AsyncClient#batch}
+     * @param senders share the rows
      * @param patience how long to go on retrying while nothing is saved
      */
-    public Loader(Function<List<Write>, CompletableFuture<List<Outcome>>> send, Duration patience) {
-        this.send = send;
+    public Loader(List<Sender> senders, Duration patience) {
+        this.senders = List.copyOf(senders);
         this.patience = patience;
     }
 
@@ -60,7 +65,7 @@ public final class Loader implements Consumer<Row> {
     public void accept(Row row) {
         filling.add(row);
         fillingBytes += row.bytes();
-        if (filling.size() == BATCH_ROWS || fillingBytes >= BATCH_BYTES) {
+        if (filling.size() == BATCH_ROWS * senders.size() || fillingBytes >= BATCH_BYTES * senders.size()) {
             sendFilling();
             settle(window);
         }
@@ -84,13 +89,25 @@ public final class Loader implements Consumer<Row> {
     }
 
     private void sendFilling() {
-        inFlight.add(send(filling));
-        filling = new ArrayList<>(BATCH_ROWS);
+        send(filling);
+        filling.clear();
         fillingBytes = 0;
     }
 
-    private Batch send(List<Row> rows) {
-        CompletableFuture<List<Outcome>> outcomes = send.apply(
+    private void send(Collection<Row> rows) {
+        for (int i = 0; i < senders.size(); i++) {
+            int sender = i;
+            List<Row> share = rows.stream()
+                    .filter(row -> Math.floorMod(row.id().hashCode(), senders.size()) == sender)
+                    .toList();
+            if (!share.isEmpty()) {
+                inFlight.add(send(share, senders.get(sender)));
+            }
+        }
+    }
+
+    private static Batch send(List<Row> rows, Sender sender) {
+        CompletableFuture<List<Outcome>> outcomes = sender.batch(
                         rows.stream().map(Row::write).toList())
                 .exceptionallyCompose(failure ->
                         (failure.getCause() == null ? failure : failure.getCause()) instanceof MeanderException refusal
@@ -129,7 +146,7 @@ public final class Loader implements Consumer<Row> {
                 progressNanos = System.nanoTime();
             }
             if (!isPassing(error.code()) || System.nanoTime() - progressNanos > patience.toNanos()) {
-                long line = failed.values().iterator().next().line();
+                long line = failed.values().stream().mapToLong(Row::line).min().orElseThrow();
                 throw new MeanderException(
                         error.code(),
                         "stopped at line " + line + ": " + error.getMessage() + ". The rows before it are saved, and"
@@ -137,7 +154,7 @@ public final class Loader implements Consumer<Row> {
             }
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMillis));
             retried += failed.size();
-            inFlight.add(send(List.copyOf(failed.values())));
+            send(failed.values());
         }
     }
 

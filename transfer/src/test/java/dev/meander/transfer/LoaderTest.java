@@ -8,40 +8,44 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoaderTest {
-    @Test
-    void theLastRowOfAnIdWinsWhateverIsRefused() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theLastRowOfAnIdWinsWhateverIsRefused(int senders) {
         Random random = new Random(1);
         Map<String, Write> stored = new HashMap<>();
-        Loader loader = new Loader(
-                writes -> {
-                    if (random.nextInt(10) == 0) {
-                        return CompletableFuture.failedFuture(new MeanderException(ErrorCode.OVERLOADED, "busy"));
-                    }
-                    List<Outcome> outcomes = writes.stream()
-                            .map(write -> {
-                                int luck = random.nextInt(100);
-                                if (luck > 1) {
-                                    stored.put(write.id(), write);
-                                }
-                                return luck > 2
-                                        ? new Outcome(1, false, null)
-                                        : failure(luck == 0 ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN);
-                            })
-                            .toList();
-                    return new CompletableFuture<List<Outcome>>().completeOnTimeout(outcomes, 5, TimeUnit.MILLISECONDS);
-                },
-                Duration.ofMinutes(1));
+        Loader.Sender sender = writes -> {
+            if (random.nextInt(10) == 0) {
+                return CompletableFuture.failedFuture(new MeanderException(ErrorCode.OVERLOADED, "busy"));
+            }
+            List<Outcome> outcomes = writes.stream()
+                    .map(write -> {
+                        int luck = random.nextInt(100);
+                        if (luck > 1) {
+                            stored.put(write.id(), write);
+                        }
+                        return luck > 2
+                                ? new Outcome(1, false, null)
+                                : failure(luck == 0 ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN);
+                    })
+                    .toList();
+            return new CompletableFuture<List<Outcome>>().completeOnTimeout(outcomes, 5, TimeUnit.MILLISECONDS);
+        };
+        Loader loader = new Loader(Collections.nCopies(senders, sender), Duration.ofMinutes(1));
         Map<String, Write> expected = new HashMap<>();
         for (int line = 1; line <= 100_000; line++) {
             Row row = row(line, "id" + (line - line % 10_000 + random.nextInt(6000)));
@@ -57,18 +61,39 @@ class LoaderTest {
     @ParameterizedTest
     @EnumSource(names = {"UNAVAILABLE", "UNAUTHORIZED"})
     void givingUpNamesTheFirstRowNotSaved(ErrorCode code) {
-        Loader loader = new Loader(
-                writes -> CompletableFuture.completedFuture(writes.stream()
-                        .map(write -> write.id().equals("b") ? failure(code) : new Outcome(1, false, null))
-                        .toList()),
-                Duration.ofMillis(50));
+        Loader.Sender sender = writes -> CompletableFuture.completedFuture(writes.stream()
+                .map(write -> write.id().equals("a") ? new Outcome(1, false, null) : failure(code))
+                .toList());
+        Loader loader = new Loader(List.of(sender, sender), Duration.ofMillis(50));
         loader.accept(row(2, "a"));
-        loader.accept(row(3, "b"));
+        // The later of these goes to the first sender.
+        loader.accept(row(3, "c"));
+        loader.accept(row(4, "b"));
         assertThatThrownBy(loader::finish)
                 .hasMessageContaining("line 3")
                 .isInstanceOfSatisfying(
                         MeanderException.class, e -> assertThat(e.code()).isEqualTo(code));
         assertThat(loader.saved()).isEqualTo(1);
+    }
+
+    @Test
+    void anIdKeepsToOneSender() {
+        List<Set<String>> seen = List.of(new HashSet<>(), new HashSet<>());
+        Loader loader = new Loader(
+                seen.stream()
+                        .<Loader.Sender>map(ids -> writes -> {
+                            writes.forEach(write -> ids.add(write.id()));
+                            return CompletableFuture.completedFuture(
+                                    Collections.nCopies(writes.size(), new Outcome(1, false, null)));
+                        })
+                        .toList(),
+                Duration.ofMinutes(1));
+        for (int line = 1; line <= 30_000; line++) {
+            loader.accept(row(line, "id" + line % 999));
+        }
+        loader.finish();
+        assertThat(seen.get(0)).isNotEmpty().doesNotContainAnyElementsOf(seen.get(1));
+        assertThat(seen.get(1)).isNotEmpty().hasSize(999 - seen.get(0).size());
     }
 
     private static Outcome failure(ErrorCode code) {

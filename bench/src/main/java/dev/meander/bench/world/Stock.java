@@ -144,7 +144,7 @@ public final class Stock {
     }
 
     private static Loader loader(MeanderClient client) {
-        return new Loader(client.async()::batch, WRITE_PATIENCE);
+        return new Loader(List.of(client.async()::batch), WRITE_PATIENCE);
     }
 
     private Optional<String> marker(String name) {

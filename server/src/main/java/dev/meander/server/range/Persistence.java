@@ -164,6 +164,7 @@ public final class Persistence {
         if (bytes == 0 && callbacks.isEmpty()) {
             return;
         }
+        estimateLive();
         checkpointsInFlight++;
         bytesInFlight += bytes;
         services.counters().count(CHECKPOINTS);
@@ -173,6 +174,16 @@ public final class Persistence {
             callbacks.forEach(Runnable::run);
         });
         changes = new Changes();
+    }
+
+    private void estimateLive() {
+        long items = 0;
+        long bytes = 0;
+        for (Replica replica : replicas.all()) {
+            items += replica.state().items();
+            bytes += replica.state().bytes();
+        }
+        changes.estimateLive(items, bytes);
     }
 
     private void saveNode() {
