@@ -20,6 +20,11 @@ Four servers started together on a busy machine listened after 1.2 s and were re
 144 MB with 27 threads. Restarting three of them in turn under 500 operations a second failed nothing; the slowest
 search took 23 ms and the slowest write 138 ms, against 2.5 s for a write after `kill -9`.
 
+A command such as `get` spent half of its 1.05 s loading classes (four cores of a busy machine). The quick compiler alone saved a third of
+the CPU and little of the time; a class archive brought it to 0.48 s. The JVM can keep such an archive by itself, but the launcher
+writes it under another name and renames it, so that commands which run together never map half a file. Only reads make it, since
+a failure to write it must not change the exit code of a write that was saved.
+
 ## The demo on two cores
 
 With both compilers, seven JVMs spent most of the demo compiling. On two cores of a busy machine:

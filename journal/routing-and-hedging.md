@@ -12,6 +12,9 @@ and every remedy (a hedge, a retry, steering away) adds load just when there is 
   Silence counts from the oldest unanswered read, so it is evidence before any timer has fired.
 - **Order of choice:** healthy, then fewest servers, then cost (delay, reads in flight, reported load, and a random factor of 1 to 2
   so that clients do not herd). A server already asked in this query wins ties, which keeps a paged answer on one server.
+- **Reads of one pass share a server,** up to 32, when several would do. Spread over three servers, a pipeline of 32 cost three writes,
+  three wake-ups and three replies' writes, which were 27% of a server's time on answers of 10 items. A client at a low rate has one
+  read in a pass, and spreads as before.
 - **The hedge delay** is a running 98th percentile, one number nudged by each read. A hedged read is counted as late when its timer
   fires: counting only the winning replies would hide the tail, and counting a frozen server's backlog would swamp it.
 - **Suspects are pinged only when a read wanted them.** There is no timer per server, so an idle client only polls its map.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +43,9 @@ public final class PeersCommand implements Callable<Integer> {
 
     @Option(names = "--peers", split = ",", paramLabel = "PEER", description = "Or none. Default: redis,postgis.")
     private List<Peer> peers = List.of(Peer.redis, Peer.postgis);
+
+    @Option(names = "--trials", paramLabel = "REGEX", description = "Only those so named, such as circle-10+.")
+    private Pattern trials = Pattern.compile(".*");
 
     @Option(names = "--items", paramLabel = "N", description = "Default: 2000000.")
     private long items = 2_000_000;
@@ -148,7 +152,10 @@ public final class PeersCommand implements Callable<Integer> {
     }
 
     /** The systems take turns, so that a slow minute of the machine does not fall on one of them. */
-    private List<Map<String, Object>> measure(List<Entry> entries, Places places) throws IOException, SQLException {
+    private List<Map<String, Object>> measure(List<Entry> all, Places places) throws IOException, SQLException {
+        List<Entry> entries = all.stream()
+                .filter(entry -> trials.matcher(entry.trial.name()).matches())
+                .toList();
         Map<Entry, Timing> best = new LinkedHashMap<>();
         Duration duration = Duration.ofMillis(Math.round(seconds * 1000));
         for (int round = 1; round <= rounds; round++) {

@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 import tools.jackson.core.io.NumberOutput;
 
 /**
- * Prints doubles as the shortest text that reads back the same. Nearly every coordinate and distance is from 1 to 10 million,
- * where the fraction fits a long and its digits come from one multiplication; the library takes three times as long.
+ * Prints doubles as the shortest text that reads back the same. Nearly every coordinate and distance is from 0.001 to 10 million,
+ * where the fraction fits a long and its digits come from one multiplication, in two thirds of the library's time.
  */
 final class Doubles {
     /** Room that {@link #write} needs, which is more than it keeps. */
@@ -16,27 +16,45 @@ final class Doubles {
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long[] TENS =
-            LongStream.iterate(1, ten -> 10 * ten).limit(16).toArray();
+            LongStream.iterate(1, ten -> 10 * ten).limit(19).toArray();
     private static final long ZEROS = 0x3030303030303030L;
     private static final long EIGHT_DIGITS = 100_000_000;
+    private static final long SIXTEEN_DIGITS = EIGHT_DIGITS * EIGHT_DIGITS;
+    private static final long HIDDEN_BIT = 1L << 52;
 
     private Doubles() {}
 
     /** Returns the end of the text. */
     static int write(double number, byte[] to, int start) {
         double size = Math.abs(number);
-        if (!(size >= 1 && size < 1e7)) {
+        if (!(size >= 1e-3 && size < 1e7)) {
             return NumberOutput.outputDouble(number, to, start);
         }
         to[start] = '-';
         int at = start + (number < 0 ? 1 : 0);
         long whole = digits((long) size);
-        int leadingZeros = Long.numberOfTrailingZeros(whole) / Byte.SIZE;
+        int leadingZeros = Long.numberOfTrailingZeros(whole | 1L << 56) / Byte.SIZE;
         WORD.set(to, at, (whole | ZEROS) >>> Byte.SIZE * leadingZeros);
         at += Long.BYTES - leadingZeros;
         to[at++] = '.';
 
-        long decimals = sixteenDecimals(size);
+        int fractionBits = 52 - Math.getExponent(size);
+        // 1233 / 4096 is the logarithm of 2.
+        int places = (fractionBits * 1233 >> 12) + 1;
+        long decimals = decimals(size, fractionBits, places);
+        if (places <= 16) {
+            return writeSixteen(decimals * TENS[16 - places], to, at);
+        }
+        WORD.set(to, at, (digits(decimals / SIXTEEN_DIGITS) | ZEROS) >>> Byte.SIZE * (24 - places));
+        int end = writeSixteen(decimals % SIXTEEN_DIGITS, to, at + places - 16);
+        while (to[end - 1] == '0') {
+            end--;
+        }
+        return end;
+    }
+
+    /** Drops the zeros at the end, but keeps the first digit. */
+    private static int writeSixteen(long decimals, byte[] to, int at) {
         long first = digits(decimals / EIGHT_DIGITS);
         long second = digits(decimals % EIGHT_DIGITS);
         WORD.set(to, at, first | ZEROS);
@@ -47,19 +65,17 @@ final class Doubles {
     }
 
     /**
-     * The shortest decimals that read back as this number, padded with zeros. They are first taken in steps no finer
-     * than the double's own, so at most one is near enough; if none is, one more place always serves.
+     * The shortest decimals that read back as this number, padded with zeros. Without the last place their steps are no
+     * finer than the double's own, so at most one is near enough; if none is, the last place always serves.
      */
-    private static long sixteenDecimals(double size) {
-        int fractionBits = 52 - Math.getExponent(size);
-        // 1233 / 4096 is the logarithm of 2.
-        int places = fractionBits * 1233 >> 12;
+    private static long decimals(double size, int fractionBits, int places) {
+        long scale = TENS[places - 1];
+        long significand = Double.doubleToRawLongBits(size) & HIDDEN_BIT - 1 | HIDDEN_BIT;
         // These three are in units of 2^-64.
-        long fraction = Double.doubleToRawLongBits(size) << Long.SIZE - fractionBits;
-        long rest = fraction * TENS[places];
-        long tolerance = TENS[places] << Long.SIZE - 1 - fractionBits;
+        long fraction = significand << Long.SIZE - fractionBits;
+        long rest = fraction * scale;
+        long tolerance = scale << Long.SIZE - 1 - fractionBits;
 
-        long coarse = Math.unsignedMultiplyHigh(fraction, TENS[places]);
         long last = Math.unsignedMultiplyHigh(rest, 10);
         // Rounds half to even.
         last += (rest * 10 - 1 + (last & 1) >>> 63) & (rest * 10 >>> 63);
@@ -67,7 +83,7 @@ final class Doubles {
         long above = Long.MAX_VALUE - below;
         last = below < tolerance >>> 1 ? 0 : last;
         last = above < tolerance >>> 1 ? 10 : last;
-        return (10 * coarse + last) * TENS[15 - places];
+        return 10 * Math.unsignedMultiplyHigh(fraction, scale) + last;
     }
 
     /** Eight digits as the values of eight bytes, the first lowest. Each step halves every group at once. */
