@@ -15,7 +15,7 @@ final class SeenNames {
     /** Growing one segment at a time keeps each pause, and the memory held twice, small. */
     private static final int SEGMENTS = 32;
 
-    /** Below this a segment doubles when it grows: its bytes do not matter yet, and its time does. */
+    /** Below this a segment grows fourfold: its bytes do not matter yet, and its time does. */
     private static final int SMALL_BUCKETS = 1024;
 
     private static final int GROUP = 64;
@@ -33,11 +33,11 @@ final class SeenNames {
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    SeenNames(long seed, int expected) {
+    /** Starts with room for over three times the first names, since growing costs as much as adding. */
+    SeenNames(long seed, int first) {
         this.seed = seed;
         for (int i = 0; i < SEGMENTS; i++) {
-            segments[i] =
-                    new Segment(1 + expected / (4 * SEGMENTS), SMALL_BUCKETS + i * SMALL_BUCKETS / (2 * SEGMENTS));
+            segments[i] = new Segment(1 + first / (2 * SEGMENTS), SMALL_BUCKETS + i * SMALL_BUCKETS / (2 * SEGMENTS));
         }
     }
 
@@ -109,7 +109,7 @@ final class SeenNames {
         private static final int SLOTS = Long.BYTES;
         private static final double MAX_LOAD = 0.85;
 
-        /** Where doubling ends. It differs between segments, or they would all grow within the same few pages. */
+        /** Where that ends. It differs between segments, or they would all grow within the same few pages. */
         final int largeBuckets;
 
         long[] tags;
@@ -154,9 +154,9 @@ final class SeenNames {
             }
         }
 
+        /** Fingerprints are mostly only written, and the processor does not wait for a write. */
         long touch(long print) {
-            int bucket = home(print);
-            return tags[bucket] + prints[bucket * SLOTS + SLOTS / 2];
+            return tags[home(print)];
         }
 
         private void put(long print, int tag) {
@@ -176,7 +176,7 @@ final class SeenNames {
 
         /** Buckets follow the order of the fingerprints, so this reads and writes in sequence. */
         private void grow() {
-            int buckets = tags.length < largeBuckets ? Math.min(largeBuckets, 2 * tags.length) : tags.length * 3 / 2;
+            int buckets = tags.length < largeBuckets ? Math.min(largeBuckets, 4 * tags.length) : tags.length * 3 / 2;
             Segment grown = new Segment(buckets, largeBuckets);
             for (int bucket = 0; bucket < tags.length; bucket++) {
                 for (int slot = 0; slot < used(tags[bucket]); slot++) {
