@@ -22,6 +22,8 @@ final class Leader {
     private boolean syncFirst;
     /** The end of the log at the last tick. No entry waits longer than that for the leader's own sync. */
     private long lastAtTick;
+    /** The highest index that any follower has been told that its own sync commits. */
+    private long offered;
 
     private long round;
     private long confirmed;
@@ -150,6 +152,10 @@ final class Leader {
         this.syncFirst = syncFirst;
     }
 
+    long offered() {
+        return offered;
+    }
+
     void onReply(RaftMessage reply) {
         Progress follower = find(reply.getFrom());
         if (follower == null) {
@@ -221,6 +227,7 @@ final class Leader {
                 && synced >= termStart
                 && log.quorum().agrees(voter -> voter == self || voter == follower.replica)) {
             follower.offered = synced;
+            offered = Math.max(offered, synced);
             append.setSynced(synced);
         }
         output.send(append);

@@ -271,6 +271,11 @@ public final class Raft {
         return log.commit();
     }
 
+    /** For a leader: its commit index, or higher where a follower may have committed by its own sync. */
+    public long commitAnywhere() {
+        return Math.max(commit(), leading == null ? 0 : leading.offered());
+    }
+
     public long lastIndex() {
         return log.last();
     }

@@ -27,7 +27,7 @@ final class Simulation {
     private record Event(long time, long order, Runnable action) {}
 
     /** A linearizable read: once confirmed, the leader's commit index must cover all that was committed before. */
-    private record Read(Raft leader, long term, long round, long mustSee) {}
+    private record Read(Raft leader, long term, long round, long mustSee, long mustCover) {}
 
     private final Random random;
     private final List<Replica> replicas = new ArrayList<>();
@@ -49,6 +49,7 @@ final class Simulation {
     private long now;
     private long scheduled;
     private long committed;
+    private long committedAnywhere;
     private long commands;
 
     Simulation(long seed) {
@@ -144,6 +145,7 @@ final class Simulation {
             long first = hashAtIndex.computeIfAbsent(applied.index(), index -> applied.hash());
             require(first == applied.hash(), "replicas diverged");
         }
+        committedAnywhere = Math.max(committedAnywhere, raft.commit());
         // A follower that commits by its own sync is ahead of its leader, and no writer has been told yet.
         if (syncFirst == 0 || raft.isLeader()) {
             committed = Math.max(committed, raft.commit());
@@ -157,7 +159,7 @@ final class Simulation {
             raft.propose(ByteString.copyFromUtf8("command " + commands++));
         }
         if (chance(0.1)) {
-            reads.add(new Read(raft, raft.term(), raft.confirm(), committed));
+            reads.add(new Read(raft, raft.term(), raft.confirm(), committed, committedAnywhere));
         }
         for (Replica other : replicas) {
             if (raft.needsSnapshot(other.id) && chance(0.1)) {
@@ -177,6 +179,7 @@ final class Simulation {
             return false;
         }
         require(raft.commit() >= read.mustSee(), "stale read");
+        require(raft.commitAnywhere() >= read.mustCover(), "a follower has committed more than its leader allows for");
         return true;
     }
 

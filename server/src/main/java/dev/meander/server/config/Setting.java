@@ -21,7 +21,12 @@ public enum Setting {
     TICK_MS("raft.tick-ms", 100, 10, 10_000, "The unit of a server's timers"),
     ELECTION_TICKS("raft.election-ticks", 10, 3, 1000, "Ticks without a leader before an election may start"),
     LOG_KEEP_BYTES("raft.log-keep-bytes", 16 << 20, 0, 1 << 30, "Log that a range keeps for a replica that lags"),
-    LEASE_MS("lease.ms", 2000, 100, 60_000, "The term of a read lease"),
+    LEASE_MS(
+            "lease.ms",
+            2000,
+            100,
+            60_000,
+            "The term of a read lease; a cluster keeps the one that it was founded with"),
     RETENTION_MS(
             "notes.retention-ms",
             30_000,

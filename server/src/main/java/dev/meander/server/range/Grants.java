@@ -131,7 +131,8 @@ final class Grants {
                 && replica.raft().isQuorumWith(holder.replica)
                 && replica.leadership().filter(Leadership::isSteady).isPresent();
         Pledge pledge = stands ? replica.contacts.pledgeTo(holder.replica) : null;
-        long index = replica.raft().commit();
+        // A restart may have set it back behind what it has reported, or what a report on its way will say.
+        long index = replica.raft().commitAnywhere();
         Issued last = holder.issued.peekLast();
         // A grant that stands is never dropped from the head of the queue, so it must not grow behind one.
         boolean again = last != null && last.pledge != null && !last.pledge.broken;

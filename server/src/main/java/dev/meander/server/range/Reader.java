@@ -4,6 +4,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Rate;
+import dev.meander.server.config.Setting;
 import dev.meander.server.range.Peers.Urgency;
 import dev.meander.wire.Grant;
 import dev.meander.wire.RaftMessage;
@@ -52,7 +53,13 @@ final class Reader {
         } else if (working) {
             report(false, raft.isLeader() ? Urgency.ROUND : Urgency.BEAT);
         }
-        return renewed && ample && !working;
+        return renewed && ample && !working && outlastsTurn(nowNanos);
+    }
+
+    /** The range's term may be shorter than the setting that this server's turns follow. */
+    private boolean outlastsTurn(long nowNanos) {
+        long tickNanos = replica.services().settings().nanos(Setting.TICK_MS);
+        return lease.remainingNanos(nowNanos) > (replica.replicas().cadence.turn() + 1) * tickNanos;
     }
 
     /** Renews the lease without a message, if it can. */

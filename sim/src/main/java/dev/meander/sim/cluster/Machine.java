@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.server.Node;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.SimDisk;
@@ -86,14 +87,13 @@ public final class Machine {
         running = new Running(loop, disk, node);
         node.start();
         world.trace(() -> computer + " starts as node " + node.host().self().getId());
+        configure(config.settings());
+    }
+
+    /** For its later starts, none of which founds a cluster. */
+    public void configure(Settings settings) {
         config = new NodeConfig(
-                config.name(),
-                config.zone(),
-                config.listen(),
-                config.advertise(),
-                config.join(),
-                false,
-                config.settings());
+                config.name(), config.zone(), config.listen(), config.advertise(), config.join(), false, settings);
     }
 
     /** Pauses the running process until the result is run. */

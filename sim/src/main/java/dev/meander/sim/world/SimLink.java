@@ -55,7 +55,7 @@ final class SimLink implements Link {
                     "network", loop.computer + " sent a " + original.getBodyCase() + " that no frame can hold");
         }
         // A thousand copies of a large map fit in one heap only if they share their descriptors.
-        Message message = original.hasMapReply() ? original : decode(bytes);
+        Message message = network.censor.apply(original.hasMapReply() ? original : decode(bytes));
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** The wires between computers, and what is wrong with them at the moment. */
 public final class SimNetwork {
@@ -43,6 +44,7 @@ public final class SimNetwork {
     final World world;
     final int bufferBytes;
     final List<Tap> taps = new ArrayList<>();
+    UnaryOperator<Message> censor = UnaryOperator.identity();
     final Set<SimLink> links = new LinkedHashSet<>();
     private final Set<SimLink> blocked = new LinkedHashSet<>();
     private final Map<String, Computer> computers = new HashMap<>();
@@ -99,6 +101,11 @@ public final class SimNetwork {
     public Runnable tap(Tap tap) {
         taps.add(tap);
         return () -> taps.remove(tap);
+    }
+
+    /** From now on every message is sent as this leaves it, so that a scenario can lose just a part of a batch. */
+    public void setCensor(UnaryOperator<Message> censor) {
+        this.censor = censor;
     }
 
     public Weather weather() {
