@@ -12,8 +12,8 @@ public final class Main {
                    replay SEED                   prints every message, call and fault of one seed
                    scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server
                    layout SERVERS ITEMS          the same, while it is laid out for a bulk import
-                   surge SEED SERVERS WRITES QUERIES
-                                                 ramps a crowd of so many calls a second into slow, busy servers""";
+                   surge SEED SERVERS WRITES QUERIES SECONDS
+                                                 ramps a crowd of so many calls a second into slow, busy servers, then fails some""";
 
     private Main() {}
 
@@ -25,9 +25,9 @@ public final class Main {
             System.exit(replay(Long.parseLong(args[1])) ? 0 : 1);
         } else if (command.matches("scale( \\d{1,6}){3}")) {
             Scale.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]), System.out);
-        } else if (command.matches("surge( \\d{1,6}){4}")) {
+        } else if (command.matches("surge( \\d{1,6}){5}")) {
             int[] numbers = Stream.of(args).skip(1).mapToInt(Integer::parseInt).toArray();
-            Surge.run(numbers[0], numbers[1], numbers[2], numbers[3], System.out);
+            Surge.run(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], System.out);
         } else if (command.matches("layout \\d{1,6} \\d{1,12}")) {
             Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), System.out);
         } else {

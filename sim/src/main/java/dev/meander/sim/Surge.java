@@ -17,6 +17,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.Town;
+import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.World;
 import dev.meander.wire.RangeDescriptor;
@@ -33,18 +34,21 @@ import org.HdrHistogram.Histogram;
 
 /**
  * A crowd ramps into one cell of a cluster whose servers are slow and already busy. It shows, second by second, how
- * fast the cell spreads and who suffers meanwhile. Answers are not checked here.
+ * fast the cell spreads and who suffers meanwhile. Then one of its servers loses power, then the control range's
+ * leader, and last a zone is cut off. This is a model of cost and timing: answers are not checked here.
  */
 final class Surge {
     private static final int ITEMS_PER_SERVER = 6000;
-    private static final int CROWD = 4000;
     private static final int QUERIES_PER_SERVER = 750;
     private static final int WRITES_PER_SERVER = 200;
-    /** The slope of 32,000 writes a second that arrive within a minute. */
-    private static final double WRITES_PER_SECOND_SQUARED = 533;
 
-    private static final int CALM_SECONDS = 8;
-    private static final int HELD_SECONDS = 12;
+    private static final int CALM_SECONDS = 3;
+    // Seconds after the crowd has reached its height.
+    private static final int POWER_LOSS = 4;
+    private static final int CONTROL_LOSS = 10;
+    private static final int ZONE_CUT = 16;
+    private static final int END = 24;
+
     private static final byte[] VALUE = new byte[130];
 
     /** One sort of call. Each counts in the second in which it ends. */
@@ -85,6 +89,7 @@ final class Surge {
     private final List<Point> places;
     private final Town stadium;
     private final Circle cellCircle;
+    private String lostZone = "";
 
     private Surge(long seed, int servers) {
         world = new World(seed, null);
@@ -101,11 +106,11 @@ final class Surge {
         cellCircle = new Circle(centre.lat(), centre.lon(), 250);
     }
 
-    /** The surge rises to so many writes and queries a second. */
-    static void run(long seed, int servers, int writes, int queries, PrintStream out) {
+    /** The surge rises to so many writes and queries a second, in so many seconds. */
+    static void run(long seed, int servers, int writes, int queries, int rampSeconds, PrintStream out) {
         Surge surge = new Surge(seed, servers);
         surge.prepare(servers);
-        surge.play(writes, queries, out);
+        surge.play(writes, queries, rampSeconds, out);
     }
 
     private void prepare(int servers) {
@@ -127,20 +132,20 @@ final class Surge {
         cluster.machines.forEach(machine -> machine.computer.processor.setPrices(130 * MICROS, 8));
     }
 
-    private void play(int writes, int queries, PrintStream out) {
+    private void play(int writes, int queries, int rampSeconds, PrintStream out) {
         int servers = cluster.machines.size();
         Flow calmQueries = new Flow(client -> client.client.search(search(world.pick(places))));
         Flow calmWrites =
                 new Flow(client -> client.client.write(bikeMove(world.random().nextInt(places.size()))));
         Flow crowdQueries = new Flow(client -> client.client.search(search(stadium.place())));
-        Flow crowdWrites = new Flow(
-                client -> client.client.write(put("fans", world.random().nextInt(CROWD), stadium.place())));
+        Flow crowdWrites = new Flow(client ->
+                client.client.write(put("fans", world.random().nextInt(1 + writes * 5 / 2), stadium.place())));
         List<Flow> flows = List.of(calmQueries, calmWrites, crowdQueries, crowdWrites);
         out.println("For queries and writes elsewhere, then at the stadium: p99 in ms, and failures.");
         out.println("second  crowd/s" + "     p99  failed".repeat(flows.size())
                 + "  ranges moves elections  servers leaders  busy: mean max full");
-        double rampSeconds = writes / WRITES_PER_SECOND_SQUARED;
-        for (int second = -CALM_SECONDS; second < rampSeconds + HELD_SECONDS; second++) {
+        for (int second = -CALM_SECONDS; second < rampSeconds + END; second++) {
+            strike(second - rampSeconds, out);
             double strength = Math.clamp((second + 0.5) / rampSeconds, 0, 1);
             calmQueries.offerForOneSecond(servers * QUERIES_PER_SERVER);
             calmWrites.offerForOneSecond(servers * WRITES_PER_SERVER);
@@ -155,6 +160,48 @@ final class Surge {
                 "failed in all: " + flows.stream().map(flow -> flow.failedInAll).toList());
     }
 
+    /** The servers that fail are in the zone that is cut off in the end, so every range keeps a majority. */
+    private void strike(int second, PrintStream out) {
+        if (second == POWER_LOSS) {
+            String zone = controlLeader().zone();
+            List<RangeDescriptor> cell = cell();
+            cluster.running().stream()
+                    .filter(machine -> machine.zone().equals(zone) && leadsAny(machine, cell))
+                    .findFirst()
+                    .ifPresent(machine -> powerOff(machine, "a leader at the stadium", out));
+        } else if (second == CONTROL_LOSS) {
+            powerOff(controlLeader(), "the control range's leader", out);
+        } else if (second == ZONE_CUT) {
+            List<Computer> zone = cluster.machines.stream()
+                    .filter(machine -> machine.zone().equals(lostZone))
+                    .map(machine -> machine.computer)
+                    .toList();
+            List<Computer> rest = new ArrayList<>(cluster.computers());
+            rest.removeAll(zone);
+            cluster.network.separate(zone, rest);
+            out.println("zone " + lostZone + " is cut off");
+        }
+    }
+
+    private Machine controlLeader() {
+        return cluster.running().stream()
+                .filter(machine -> machine.host().leadsControl())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void powerOff(Machine machine, String role, PrintStream out) {
+        lostZone = machine.zone();
+        machine.stop(true);
+        out.println(machine + " in zone " + lostZone + ", " + role + ", loses power");
+    }
+
+    private List<RangeDescriptor> cell() {
+        return cluster.ranges(Span.GROUND).stream()
+                .filter(range -> cellCircle.meets(Wire.span(range)))
+                .toList();
+    }
+
     private String runOneSecond() {
         IntFunction<Long> spent =
                 index -> cluster.machines.get(index).computer.processor.spentNanos();
@@ -167,9 +214,7 @@ final class Surge {
         for (int i = 0; i < before.size(); i++) {
             busy.add(100 * (spent.apply(i) - before.get(i)) / SECONDS);
         }
-        List<RangeDescriptor> cell = cluster.ranges(Span.GROUND).stream()
-                .filter(range -> cellCircle.meets(Wire.span(range)))
-                .toList();
+        List<RangeDescriptor> cell = cell();
         return "  %6d %5d %9d  %7d %7d  %10.0f %3d %4d"
                 .formatted(
                         cell.size(),
@@ -194,7 +239,7 @@ final class Surge {
     }
 
     private long total(String counter) {
-        return cluster.machines.stream()
+        return cluster.running().stream()
                 .mapToLong(machine -> machine.node().counters().getOrDefault(counter, 0L))
                 .sum();
     }
