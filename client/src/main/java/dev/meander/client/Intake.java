@@ -93,7 +93,7 @@ final class Intake {
         try {
             long now = loop.nanos();
             Call call;
-            for (int room = sizePerPass; room > 0 && (call = take()) != null; ) {
+            for (int room = sizePerPass; room > 0 && !closed && (call = take()) != null; ) {
                 // With little of its time left, a call would take the servers' work and then fail.
                 if (now - call.calledNanos > timeoutNanos / 2) {
                     refuse(call.fail, now);

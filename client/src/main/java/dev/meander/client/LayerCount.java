@@ -64,6 +64,7 @@ final class LayerCount {
             return;
         }
         asks--;
+        scope.progressed(false);
         count += reply.getCount();
         leave(next, span.end());
         if (asks == 0 && uncounted.isEmpty()) {

@@ -48,11 +48,8 @@ abstract class Operation {
         scope.fail(error);
     }
 
-    /** {@code page}: what has come is part of a long answer. */
     final void progressed(boolean page) {
-        if (page) {
-            scope.renew();
-        }
+        scope.progressed(page);
         backoffNanos = MIN_BACKOFF_NANOS;
     }
 

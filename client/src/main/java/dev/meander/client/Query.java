@@ -45,7 +45,6 @@ class Query extends GroundRead<Piece> {
     private final Runnable onEnd;
     private Area narrowedTo;
     private @Nullable Chase chase;
-    private long readBytes;
     private boolean paging;
     private boolean asked;
 
@@ -261,8 +260,7 @@ class Query extends GroundRead<Piece> {
             ground.reopen(narrowedTo);
             return false;
         }
-        readBytes += bytes;
-        progressed(paging || reply.getPageFull() || readBytes >= options.pageBytes());
+        progressed(paging || reply.getPageFull());
         if (reply.getNotesCount() > 0 && !(first && ground.isEmpty())) {
             if (chase == null) {
                 chase = new Chase(scope, trace, search, results);

@@ -13,12 +13,15 @@ final class Scope {
         private long heldBytes;
     }
 
+    private static final int MAX_SHORT_PARTS = 4;
+
     final Cluster cluster;
     final ClientOptions options;
     private final Group group;
     private final Consumer<MeanderException> onFailure;
     private long heldBytes;
     private long deadlineNanos;
+    private int parts;
     private boolean ended;
 
     Scope(
@@ -41,6 +44,13 @@ final class Scope {
 
     long nanosLeft() {
         return deadlineNanos - cluster.loop.nanos();
+    }
+
+    /** Part of the answer has come. One of many parts counts as a page even if it is small, as on cold ground. */
+    void progressed(boolean page) {
+        if (page || ++parts > MAX_SHORT_PARTS) {
+            renew();
+        }
     }
 
     /** Starts the timeout anew, which only a long answer may do, for its next page. */
