@@ -35,7 +35,7 @@ public enum Setting {
             "How long notes and receipts are kept; bounds a query's duration and a write's retries"),
     PACE_MICROS(
             "replication.pace-us",
-            5000,
+            10_000,
             0,
             100_000,
             "The most that a busy server waits between its rounds of log writes and messages to peers"),

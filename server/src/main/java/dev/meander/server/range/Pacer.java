@@ -3,7 +3,7 @@ package dev.meander.server.range;
 /**
  * Spaces a server's rounds of log writes and messages. A round costs a sync and a packet for each peer, however little
  * it carries. The space is the usual round trip to a peer, which grows as the network or the servers fill up, and of
- * which a write takes several anyway.
+ * which a write takes several anyway. A busy server whose batches are dear and small stretches it further.
  */
 final class Pacer {
     /** An idle server has these in hand, enough for all the steps of a write. */
@@ -16,9 +16,18 @@ final class Pacer {
 
     private static final long DEAR_TRIP_NANOS = 1_000_000;
 
+    /** Past two packets, waiting for more saves little. */
+    private static final int SMALL_BATCH_BYTES = 3000;
+
+    private static final double MAX_STRETCH = 4;
+    private static final double STRETCH_FROM_BUSY = 0.25;
+    private static final double STRETCH_PER_BUSY = 8;
+
     private final long maxPaceNanos;
     private final Syncs syncs;
     private final Median roundTrip = new Median();
+    private double meanBatchBytes;
+    private double stretch = 1;
     private long lastNanos;
     /** How far the rounds are ahead of their pace, in rounds. */
     private double debt;
@@ -33,6 +42,17 @@ final class Pacer {
         if (heldNanos < MAX_HELD_NANOS) {
             roundTrip.add(ageNanos - heldNanos);
         }
+    }
+
+    void sent(int batchBytes) {
+        meanBatchBytes += (batchBytes - meanBatchBytes) / 64;
+    }
+
+    /** {@code busy} is from 0 to 1. */
+    void tick(double busy) {
+        stretch = isFrugal() && meanBatchBytes < SMALL_BATCH_BYTES
+                ? Math.clamp(1 + (busy - STRETCH_FROM_BUSY) * STRETCH_PER_BUSY, 1, MAX_STRETCH)
+                : 1;
     }
 
     /** Until the next round may begin; 0 or less if now. */
@@ -55,6 +75,6 @@ final class Pacer {
     }
 
     private long paceNanos() {
-        return Math.min(maxPaceNanos, Math.max(MIN_PACE_NANOS, roundTrip.nanos()));
+        return Math.min(maxPaceNanos, Math.max(MIN_PACE_NANOS, (long) (stretch * roundTrip.nanos())));
     }
 }

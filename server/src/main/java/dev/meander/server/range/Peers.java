@@ -177,6 +177,7 @@ final class Peers {
     private void transmit(Peer peer) {
         PeerBatch.Builder batch = peer.batch;
         peer.batch = null;
+        replicas.pacer.sent(peer.batchBytes);
         peer.batchBytes = 0;
         peer.dueOnTick = false;
         String address = services.addressOf(peer.node);

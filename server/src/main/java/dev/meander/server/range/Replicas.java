@@ -193,6 +193,7 @@ public final class Replicas {
         long now = services.loop().nanos();
         boolean turn = ++ticks % cadence.turn() == 0;
         strain.tick(now);
+        pacer.tick(strain.busy());
         witness.tick(now);
         syncs.tick();
         boolean all = !peers.tick(now) || turn;
