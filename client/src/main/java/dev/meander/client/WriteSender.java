@@ -29,6 +29,7 @@ final class WriteSender {
         List<PendingWrite> writes = new ArrayList<>();
         int bytes;
         int bytesInFlight;
+        final BulkWindow bulk = new BulkWindow(SERVER_BYTES);
     }
 
     private static final class Request {
@@ -36,8 +37,10 @@ final class WriteSender {
         final Outbox outbox;
         final List<PendingWrite> writes;
         final int bytes;
+        final long sentNanos;
 
-        Request(Peer peer, Outbox outbox) {
+        Request(Peer peer, Outbox outbox, long sentNanos) {
+            this.sentNanos = sentNanos;
             this.peer = peer;
             this.outbox = outbox;
             this.writes = outbox.writes;
@@ -60,7 +63,7 @@ final class WriteSender {
     /** False if the server has too much in flight. What is offered leaves at the next {@link #flush}, or sooner. */
     boolean offer(Peer peer, PendingWrite pending) {
         Outbox outbox = outboxes.computeIfAbsent(peer, key -> new Outbox());
-        if (outbox.bytesInFlight >= SERVER_BYTES) {
+        if (outbox.bytesInFlight + outbox.bytes >= (pending.caller.isBulk() ? outbox.bulk.bytes() : SERVER_BYTES)) {
             return false;
         }
         if (pending.stamp == 0) {
@@ -106,7 +109,7 @@ final class WriteSender {
         if (client == 0) {
             client = cluster.loop.random().nextLong(1, Long.MAX_VALUE);
         }
-        Request request = new Request(peer, outbox);
+        Request request = new Request(peer, outbox, cluster.loop.nanos());
         outbox.bytesInFlight += outbox.bytes;
         outbox.writes = new ArrayList<>();
         outbox.bytes = 0;
@@ -123,10 +126,14 @@ final class WriteSender {
 
     private void replied(Request request, Message reply) {
         boolean awaited = inFlight.remove(request);
+        List<WriteResult> results = reply.getWriteReply().getResultsList();
         if (awaited) {
             request.outbox.bytesInFlight -= request.bytes;
+            // A server that fills up refuses the end of a request.
+            boolean overloaded = !results.isEmpty()
+                    && results.get(results.size() - 1).getFailure().getCode() == Failure.Code.OVERLOADED;
+            request.outbox.bulk.replied(request.bytes, cluster.loop.nanos() - request.sentNanos, overloaded);
         }
-        List<WriteResult> results = reply.getWriteReply().getResultsList();
         boolean itemized = results.size() == request.writes.size();
         WriteResult common = itemized ? WriteResult.getDefaultInstance() : failed(reply);
         for (int i = 0; i < request.writes.size(); i++) {

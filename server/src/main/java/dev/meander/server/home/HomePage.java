@@ -47,6 +47,11 @@ final class HomePage {
         return OVERHEAD_BYTES + rows.memoryBytes() + receipts.memoryBytes() + Integer.BYTES * slots.length;
     }
 
+    /** Reads the slot where a search for this key starts, and returns something that depends on it. */
+    int touch(long key) {
+        return slots[firstSlot(key)];
+    }
+
     long cell(long key, byte[] name) {
         int at = find(key, name);
         return at < 0 || !exists(at) ? HomeRow.NOWHERE : rows.cell(at);

@@ -18,6 +18,7 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,14 +129,16 @@ public final class HomeState implements RangeState {
         for (int i = 0; i < again; i++) {
             decisions[i] = renumber(batch.getAgain(i), batch.getClock(), changes);
         }
-        for (int i = 0; i < batch.getWritesCount(); i++) {
-            decisions[again + i] = decide(batch.getWrites(i), batch.getCells(i), batch.getClock(), changes);
+        ItemName[] names = new ItemName[batch.getWritesCount()];
+        Arrays.setAll(names, i -> ItemName.of(batch.getWrites(i).getName()));
+        table().prefetch(names);
+        for (int i = 0; i < names.length; i++) {
+            decisions[again + i] = decide(names[i], batch.getWrites(i), batch.getCells(i), batch.getClock(), changes);
         }
         return decisions;
     }
 
-    private Decision decide(Write write, long cell, long clock, Changes changes) {
-        ItemName name = ItemName.of(write.getName());
+    private Decision decide(ItemName name, Write write, long cell, long clock, Changes changes) {
         if (!span.contains(name.homeKey()) || pending.containsKey(name)) {
             return MISROUTED;
         }

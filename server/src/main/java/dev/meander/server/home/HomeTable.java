@@ -21,6 +21,9 @@ final class HomeTable {
     private HomePage[] directory;
     private long memoryBytes;
 
+    @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
+    private int sink;
+
     /** For the keys whose cell is from {@code start} up to {@code end}. */
     HomeTable(long start, long end) {
         this(start, end, new LayerCodes());
@@ -37,6 +40,18 @@ final class HomeTable {
 
     long memoryBytes() {
         return memoryBytes + 4L * directory.length;
+    }
+
+    /** Has the cache misses of these names' searches overlap, rather than come one after another. */
+    void prefetch(ItemName[] names) {
+        int touched = 0;
+        for (ItemName name : names) {
+            long key = name.homeKey().cell();
+            if (key >= start && key < end) {
+                touched ^= directory[slot(key)].touch(key);
+            }
+        }
+        sink = touched;
     }
 
     HomeRow get(ItemName name) {
