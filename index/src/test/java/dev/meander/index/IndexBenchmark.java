@@ -5,6 +5,7 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LayerRows;
 import dev.meander.wire.QueryReply;
@@ -70,9 +71,12 @@ final class IndexBenchmark {
         time("nearest 20, layer of 1 in 1,000", CALLS, at(40_000, search(20, "rare")));
         if ("move".matches(pattern)) {
             moves();
-            memory("after moves");
+            memory(ranges, "after moves");
             time("radius 171 after moves", CALLS, at(171, search(0, "main")));
             time("nearest 20 after moves", CALLS, at(1000, search(20, "main")));
+        }
+        if ("insert".matches(pattern)) {
+            inserts();
         }
         for (int i = 0; i < ITEMS * 3 / 7; i++) {
             Item near = away(items[i], 50);
@@ -111,7 +115,28 @@ final class IndexBenchmark {
             ranges.byStart.put(from == 0 ? Key.FIRST : range.getFirst().key(), index);
         }
         System.out.printf("load of the last range: %.1f ms%n", nanos / 1e6);
-        memory("after loading");
+        memory(ranges, "after loading");
+    }
+
+    /** Every item in random order, into ranges that start empty, as in an import. */
+    private void inserts() {
+        record Insert(GroundIndex to, long cell, ItemName name, Object row) {}
+        Ranges fresh = new Ranges();
+        ranges.byStart.keySet().forEach(fresh::split);
+        long nanos = 0;
+        long allocated = 0;
+        for (int from = 0; from < ITEMS; from += 10_000) {
+            List<Insert> inserts = Arrays.stream(items, from, from + 10_000)
+                    .map(item -> new Insert(fresh.at(item.key()), item.cell(), new ItemName(item.name().bytes().clone()), item.row()))
+                    .toList();
+            nanos -= THREADS.getCurrentThreadCpuTime();
+            allocated -= THREADS.getCurrentThreadAllocatedBytes();
+            inserts.forEach(insert -> insert.to.put(insert.cell, insert.name, (byte[]) insert.row));
+            allocated += THREADS.getCurrentThreadAllocatedBytes();
+            nanos += THREADS.getCurrentThreadCpuTime();
+        }
+        System.out.printf("%-36s %9.2f us, %d bytes allocated%n", "insert", nanos / 1e3 / ITEMS, allocated / ITEMS);
+        memory(fresh, "after inserts");
     }
 
     private void moves() {
@@ -228,7 +253,7 @@ final class IndexBenchmark {
                 name, micros[11], micros[7], (double) results / calls, allocated / calls);
     }
 
-    private void memory(String when) {
+    private static void memory(Ranges ranges, String when) {
         long overhead = ranges.byStart.values().stream()
                 .mapToLong(index -> index.memoryBytes() - index.bytes())
                 .sum();
