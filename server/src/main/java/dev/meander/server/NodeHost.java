@@ -96,6 +96,11 @@ final class NodeHost implements Host {
     }
 
     @Override
+    public double busy() {
+        return replicas.strain.busy();
+    }
+
+    @Override
     public double speed() {
         return replicas.strain.speed();
     }

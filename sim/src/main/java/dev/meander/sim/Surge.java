@@ -93,7 +93,8 @@ final class Surge {
 
     private Surge(long seed, int servers) {
         world = new World(seed, null);
-        Settings settings = new Settings(Map.of(Setting.RANGE_MAX_ITEMS.key, "4000"));
+        // A range is full with 4,000 bikes, or with the whole crowd, which has no values: about the real proportions.
+        Settings settings = new Settings(Map.of(Setting.RANGE_MAX_BYTES.key, "550000"));
         cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
         List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 3000, 0))
                 .limit(servers)
@@ -138,8 +139,8 @@ final class Surge {
         Flow calmWrites =
                 new Flow(client -> client.client.write(bikeMove(world.random().nextInt(places.size()))));
         Flow crowdQueries = new Flow(client -> client.client.search(search(stadium.place())));
-        Flow crowdWrites = new Flow(client ->
-                client.client.write(put("fans", world.random().nextInt(1 + writes * 5 / 2), stadium.place())));
+        Flow crowdWrites = new Flow(client -> client.client.write(
+                put("fans", world.random().nextInt(1 + writes * 5 / 2), stadium.place(), new byte[0])));
         List<Flow> flows = List.of(calmQueries, calmWrites, crowdQueries, crowdWrites);
         out.println("For queries and writes elsewhere, then at the stadium: p99 in ms, and failures.");
         out.println("second  crowd/s" + "     p99  failed".repeat(flows.size())
@@ -166,7 +167,9 @@ final class Surge {
             String zone = controlLeader().zone();
             List<RangeDescriptor> cell = cell();
             cluster.running().stream()
-                    .filter(machine -> machine.zone().equals(zone) && leadsAny(machine, cell))
+                    .filter(machine ->
+                            machine.zone().equals(zone) && !machine.host().leadsControl())
+                    .filter(machine -> leadsAny(machine, cell))
                     .findFirst()
                     .ifPresent(machine -> powerOff(machine, "a leader at the stadium", out));
         } else if (second == CONTROL_LOSS) {
@@ -254,11 +257,11 @@ final class Surge {
 
     private Write bikeMove(int bike) {
         Point place = places.get(bike);
-        return put("bikes", bike, new Point(place.lat() * (1 - world.random().nextDouble(1e-5)), place.lon()));
+        return put("bikes", bike, new Point(place.lat() * (1 - world.random().nextDouble(1e-5)), place.lon()), VALUE);
     }
 
-    private static Write put(String layer, int number, Point place) {
-        return Write.put(layer, "i" + number, place.lat(), place.lon(), VALUE);
+    private static Write put(String layer, int number, Point place, byte[] value) {
+        return Write.put(layer, "i" + number, place.lat(), place.lon(), value);
     }
 
     private <T> T await(CompletableFuture<T> call) {

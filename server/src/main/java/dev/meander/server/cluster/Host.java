@@ -50,6 +50,9 @@ public interface Host {
     /** The work that fills this node, as a share of what fills a fast one. */
     double speed();
 
+    /** How near it is to saturation, from 0 to 1. */
+    double busy();
+
     List<LocalRange> ranges();
 
     /** Does nothing unless this node leads the range. */

@@ -81,11 +81,11 @@ final class Ledger {
         }
     }
 
+    final Headroom headroom = new Headroom();
+
     private final Host host;
     private final Policy policy;
     private final Map<Long, Entry> entries = new HashMap<>();
-    private double slowest = 1;
-    private long slowestNanos;
 
     Ledger(Host host, Policy policy) {
         this.host = host;
@@ -95,10 +95,7 @@ final class Ledger {
     /** An import's writes say nothing of the traffic to come, so placement does not follow them. */
     void record(Report report, boolean importing) {
         long now = host.loop().nanos();
-        if (report.getSpeed() > 0 && (report.getSpeed() <= slowest || now - slowestNanos > Timing.SILENCE)) {
-            slowest = report.getSpeed();
-            slowestNanos = now;
-        }
+        headroom.record(report, now);
         for (RangeHint hint : report.getRangesList()) {
             host.map().learn(hint);
             entry(hint.getRange().getId(), now).describe(hint.getRange(), now);
@@ -117,11 +114,6 @@ final class Ledger {
                 entry.warmNanos = now;
             }
         }
-    }
-
-    /** The lowest speed that a server has reported lately. */
-    double slowest() {
-        return slowest;
     }
 
     void ordered(Order order) {
@@ -187,7 +179,7 @@ final class Ledger {
                 range,
                 now - entry.reportedNanos < Timing.silence(host.map()) ? entry.leader : 0,
                 entry.load,
-                entry.traffic.lasting(),
+                entry.traffic.lasting().times(entry.load.getCrowded() ? headroom.crowdCost() : 1),
                 entry.traffic.usual(),
                 entry.recentMoves,
                 entry.pending,

@@ -102,7 +102,7 @@ final class Planning {
                 view.sized() && (view.tiled() || now - startNanos > Timing.silence(host.map())),
                 now - roster.changedNanos() > 2 * Timing.report(host.map()),
                 bulkImport == null ? null : bulkImport.forecast);
-        advance(new Planner(state, policy.withSlowest(ledger.slowest()), memory));
+        advance(new Planner(state, policy.withSlowest(ledger.headroom.slowest()), memory));
     }
 
     private void advance(Planner planner) {

@@ -59,6 +59,7 @@ final class Reporter {
         Report.Builder report = Report.newBuilder()
                 .setServer(host.self())
                 .setSpeed((float) host.speed())
+                .setBusy((float) host.busy())
                 .setFull(!host.hasRoom())
                 .setUnconfirmed(!host.confirmed());
         Map<Long, RangeHint> led = new HashMap<>();

@@ -86,6 +86,7 @@ final class SplitPolicy {
         load.setWrites((float) writes.perSecond())
                 .setReadMicros((float) readMicros)
                 .setRepeatedMicros((float) repeated(readMicros))
+                .setCrowded(isCrowded())
                 .setHeat((float) forecast)
                 .setUnmeasured(!isMeasured(replica.services().loop().nanos()));
     }
@@ -105,9 +106,7 @@ final class SplitPolicy {
         tickNanos = nowNanos;
         earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
         double heat = policy().heat(now.writes(), now.readMicros());
-        double rise = replica.replicas().strain.isCrowded(replica)
-                ? Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros()))
-                : 0;
+        double rise = isCrowded() ? Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros())) : 0;
         forecast = measured && replica.kind() == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
         if (forecast <= 1) {
             coolNanos = nowNanos;
@@ -117,6 +116,10 @@ final class SplitPolicy {
     /** Searches that span many pieces cost each piece as much again, so smaller pieces would only multiply this. */
     private double repeated(double readMicros) {
         return readMicros * Math.min(1, repeatedReads.perSecond() / Math.max(1, ownReads.perSecond()));
+    }
+
+    private boolean isCrowded() {
+        return replica.kind() == RangeKind.GROUND && replica.replicas().strain.isCrowded(replica);
     }
 
     private boolean isMeasured(long nowNanos) {
