@@ -40,6 +40,18 @@ public final class GroundIndex {
         return block == null || at < 0 ? 0 : block.version(at);
     }
 
+    /** Brings into the cache what writes of these items will need. Pays from a few items up to a few dozen. */
+    public void prefetch(long[] cells, ItemName[] names) {
+        Descent descent = new Descent(names.length);
+        for (int i = 0; i < names.length; i++) {
+            Layer layer = layers.get(names[i].layer());
+            if (layer != null) {
+                descent.add(layer.root, names[i].groundKey(cells[i]));
+            }
+        }
+        descent.run();
+    }
+
     /** Copies the row in, over any that the item has in that cell. Puts in key order leave the blocks full. */
     public void put(long cell, ItemName name, byte[] row) {
         Layer layer = layers.computeIfAbsent(name.layer(), key -> new Layer(key, NameHash.forLayerOf(name)));

@@ -127,7 +127,11 @@ final class IndexBenchmark {
         long allocated = 0;
         for (int from = 0; from < ITEMS; from += 10_000) {
             List<Insert> inserts = Arrays.stream(items, from, from + 10_000)
-                    .map(item -> new Insert(fresh.at(item.key()), item.cell(), new ItemName(item.name().bytes().clone()), item.row()))
+                    .map(item -> new Insert(
+                            fresh.at(item.key()),
+                            item.cell(),
+                            new ItemName(item.name().bytes().clone()),
+                            item.row()))
                     .toList();
             nanos -= THREADS.getCurrentThreadCpuTime();
             allocated -= THREADS.getCurrentThreadAllocatedBytes();

@@ -21,6 +21,7 @@ public final class Calls {
     /** Longer than any call, which a link that has been replaced may still have to answer. */
     private static final long LINGER_NANOS = 30_000_000_000L;
 
+    private static final long IDLE_NANOS = 60_000_000_000L;
     private static final int MAX_UNSENT = 4096;
 
     private final Loop loop;
@@ -48,6 +49,7 @@ public final class Calls {
     public Link.Handler serve(String ownAddress, Link.Handler requests) {
         this.ownAddress = ownAddress;
         this.requests = requests;
+        loop.schedule(IDLE_NANOS, this::closeIdle);
         return new Link.Handler() {
             @Override
             public void received(Link link, Message message) {
@@ -134,6 +136,18 @@ public final class Calls {
         return connection;
     }
 
+    /** Homes call every server that leads some ground, so without this a server would keep a link to all. */
+    private void closeIdle() {
+        loop.schedule(IDLE_NANOS, this::closeIdle);
+        for (Connection connection : List.copyOf(connections.values())) {
+            if (!connection.used && loop.nanos() - connection.heardNanos > IDLE_NANOS) {
+                connections.remove(connection.address);
+                connection.link.close();
+            }
+            connection.used = false;
+        }
+    }
+
     private void sweep() {
         long now = loop.nanos();
         List<Long> late = new ArrayList<>();
@@ -180,6 +194,7 @@ public final class Calls {
         long heardNanos = loop.nanos();
         boolean open;
         boolean introduced;
+        boolean used;
         boolean closed;
         String reason = "";
 
@@ -196,6 +211,7 @@ public final class Calls {
         }
 
         boolean offer(Message.Builder next) {
+            used = true;
             if (closed || (open ? !link.writable() : unsent.size() >= MAX_UNSENT)) {
                 return false;
             }

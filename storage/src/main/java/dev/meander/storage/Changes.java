@@ -2,6 +2,7 @@ package dev.meander.storage;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ public final class Changes {
     // Row changes outlive several young collections, so they are packed rather than kept as objects.
     private final List<RowBlock> chunks = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
+    private final ArrayDeque<RowBlock> spare = new ArrayDeque<>();
     private int rows;
     private long bytes;
     private long liveBytes;
@@ -97,6 +99,20 @@ public final class Changes {
 
     long liveBytes() {
         return liveBytes;
+    }
+
+    /**
+     * Takes the room of changes that are on the disk, and must not be used again. Room that is used over and over grows
+     * old, and the collector stops copying it.
+     */
+    public void reuse(Changes written) {
+        spare.clear();
+        for (RowBlock chunk : written.chunks) {
+            if (chunk.bytes().length == MAX_CHUNK_BYTES) {
+                chunk.clear();
+                spare.add(chunk);
+            }
+        }
     }
 
     /** Roughly the memory held; 0 only when there is no change. */
@@ -154,7 +170,10 @@ public final class Changes {
     private RowBlock reserve(int nameAndValueBytes) {
         int size = PackedRow.HEADER_BYTES + nameAndValueBytes;
         if (chunks.isEmpty() || chunks.getLast().room() < size) {
-            chunks.add(new RowBlock(Math.max(size, Math.clamp(bytes, FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES))));
+            chunks.add(
+                    size <= MAX_CHUNK_BYTES && !spare.isEmpty()
+                            ? spare.remove()
+                            : new RowBlock(Math.max(size, Math.clamp(bytes, FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES))));
         }
         rows++;
         bytes += size;

@@ -23,6 +23,10 @@ final class RowBlock {
         return bytes.length - size;
     }
 
+    void clear() {
+        size = 0;
+    }
+
     void put(Key key, byte[] name, byte[] source, int offset, int length) {
         int valueStart = PackedRow.putHead(bytes, size, key, name, length);
         System.arraycopy(source, offset, bytes, valueStart, length);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The items and notes of a ground range. At each key the higher version wins, so any step may come late or twice. */
 public final class GroundState implements RangeState {
+    private static final int PREFETCH_STEPS = 16;
+
     private final Counters counters;
     private Span span;
     private @Nullable GroundIndex index;
@@ -83,15 +85,31 @@ public final class GroundState implements RangeState {
             return null;
         }
         StepReply.Builder reply = StepReply.newBuilder();
-        for (Change step : command.getSteps().getStepsList()) {
-            reply.addResults(step(step, changes));
+        List<Change> steps = command.getSteps().getStepsList();
+        for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
+            take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
         recount();
         return reply.setFloor(floor);
     }
 
-    private Result step(Change step, Changes changes) {
-        ItemName name = ItemName.of(step.getName());
+    private void take(List<Change> steps, Changes changes, StepReply.Builder reply) {
+        ItemName[] names = new ItemName[steps.size()];
+        long[] cells = new long[names.length];
+        for (int i = 0; i < names.length; i++) {
+            Change step = steps.get(i);
+            names[i] = ItemName.of(step.getName());
+            cells[i] = step.getArrive() ? step.getCell() : step.getOrigin();
+        }
+        if (names.length > 2) {
+            index().prefetch(cells, names);
+        }
+        for (int i = 0; i < names.length; i++) {
+            reply.addResults(step(names[i], steps.get(i), changes));
+        }
+    }
+
+    private Result step(ItemName name, Change step, Changes changes) {
         if (step.getArrive()) {
             Result arrival =
                     span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;

@@ -16,6 +16,9 @@ import java.util.Arrays;
  */
 final class NotePage {
     static final int FULL_BYTES = 4 << 10;
+    /** The usual size of a full page's array. */
+    static final int ROOM_BYTES = FULL_BYTES + 256;
+
     static final long ALL_LAYERS = -1;
 
     private static final int NUMBER = -74;
@@ -46,10 +49,11 @@ final class NotePage {
     boolean unsaved;
     private ByteBuffer bytes;
 
-    NotePage(Key key, long firstNumber) {
+    /** An empty page, which starts out in the given array. */
+    NotePage(Key key, long firstNumber, byte[] room) {
         this.firstNumber = firstNumber;
         this.key = key;
-        this.bytes = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
+        this.bytes = ByteBuffer.wrap(room).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     NotePage(Key key, byte[] stored) {
@@ -161,7 +165,7 @@ final class NotePage {
     private ByteBuffer reserve(int size) {
         unsaved = true;
         if (bytes.remaining() < size) {
-            int capacity = Math.max(end() + size, Math.min(2 * bytes.capacity(), FULL_BYTES + 256));
+            int capacity = Math.max(end() + size, Math.min(2 * bytes.capacity(), ROOM_BYTES));
             bytes = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(bytes.flip());
         }
         return bytes;

@@ -6,6 +6,7 @@ import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Note;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,10 +22,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Each page is stored as one row at the range's first key, under a name that no item can have.
  */
 final class Notes {
+    private static final int FIRST_ROOM_BYTES = 256;
+
     private record Position(NotePage page, int end) {}
 
     private final Key start;
     private final List<NotePage> pages = new ArrayList<>();
+    /** The arrays of the pages last forgotten. New pages outlive young collections, which would have to copy them. */
+    private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
+
     private long bytes;
     private long highestVersion;
     /** After a merge, the stored pages that have been sorted into new ones. The next change replaces them on disk. */
@@ -80,7 +86,7 @@ final class Notes {
     }
 
     long memoryBytes() {
-        return bytes;
+        return bytes + (long) spare.size() * NotePage.ROOM_BYTES;
     }
 
     /** The newest note at this key, if its version is at least the given one. */
@@ -142,15 +148,17 @@ final class Notes {
             bytes -= page.end();
             changes.deleteRow(page.key, rowName(page));
         }
+        List<NotePage> forgotten = List.copyOf(pages.subList(0, gone));
         pages.subList(0, gone).clear();
         if (!kept.isEmpty()) {
-            NotePage rest = new NotePage(start, kept.getLast().page.number(kept.getLast().end));
+            NotePage rest = newPage(kept.getLast().page.number(kept.getLast().end));
             kept.reversed().forEach(note -> rest.add(note.page, note.end));
             rest.highestSoFar = rest.highestVersion;
             bytes += rest.end();
             pages.addFirst(rest);
             save(rest, changes);
         }
+        keepRoom(forgotten);
         return highest;
     }
 
@@ -201,10 +209,27 @@ final class Notes {
     private NotePage lastPage(long number) {
         NotePage last = pages.isEmpty() ? null : pages.getLast();
         if (last == null || (last.end() >= NotePage.FULL_BYTES && last.number(last.end()) != number)) {
-            last = new NotePage(start, number);
+            last = newPage(number);
             pages.add(last);
         }
         return last;
+    }
+
+    private NotePage newPage(long firstNumber) {
+        return new NotePage(start, firstNumber, spare.isEmpty() ? new byte[FIRST_ROOM_BYTES] : spare.remove());
+    }
+
+    /** Never more than the notes that remain, so a range that falls quiet keeps none. */
+    private void keepRoom(List<NotePage> forgotten) {
+        spare.clear();
+        for (NotePage page : forgotten) {
+            // An array with no room left may be one that the disk lent.
+            if (page.array().length == NotePage.ROOM_BYTES
+                    && page.end() < NotePage.ROOM_BYTES
+                    && spare.size() < pages.size()) {
+                spare.add(page.array());
+            }
+        }
     }
 
     private static byte[] rowName(NotePage page) {

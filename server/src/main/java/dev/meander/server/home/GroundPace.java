@@ -10,12 +10,13 @@ final class GroundPace {
 
     private static final long PROMPT_NANOS = 50_000_000;
     /** Longer than an election and a lease, so that one failure refuses no write. */
-    private static final long STALLED_NANOS = 3_000_000_000L;
+    private static final long STALLED_NANOS = 4_000_000_000L;
 
     private static final long SLOW_NANOS = 1_000_000_000L;
     /** After this long without a reply, other replicas are asked whether the leader has changed. */
     private static final long SUSPICION_NANOS = 400_000_000;
 
+    private static final long MAX_SUSPICION_NANOS = 1_500_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
     private long delayNanos;
@@ -57,7 +58,7 @@ final class GroundPace {
     /** Whether a call has waited so much longer than usual that it is time to look, or look again, for a new leader. */
     boolean suspects(long sentNanos, long lookedNanos, long nowNanos) {
         long waited = nowNanos - sentNanos;
-        return waited > Math.clamp(2 * delayNanos, SUSPICION_NANOS, STALLED_NANOS / 2)
+        return waited > Math.clamp(2 * delayNanos, SUSPICION_NANOS, MAX_SUSPICION_NANOS)
                 && nowNanos - lookedNanos > waited / 8;
     }
 }

@@ -12,7 +12,7 @@ final class Pacer {
     private static final long MAX_HELD_NANOS = 50_000_000;
 
     /** On one machine the round trip is less than the work of a round. */
-    private static final long MIN_PACE_NANOS = 250_000;
+    private static final long MIN_PACE_NANOS = 400_000;
 
     private static final long DEAR_TRIP_NANOS = 1_000_000;
 

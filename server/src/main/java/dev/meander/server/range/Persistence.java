@@ -161,29 +161,31 @@ public final class Persistence {
         callbacks.addAll(onDurable);
         onDurable = new ArrayList<>();
         long bytes = changes.bytes();
+        Changes written = changes;
+        changes = new Changes();
         if (bytes == 0 && callbacks.isEmpty()) {
             return;
         }
-        estimateLive();
+        estimateLive(written);
         checkpointsInFlight++;
         bytesInFlight += bytes;
         services.counters().count(CHECKPOINTS);
-        disk.checkpoint(changes, () -> {
+        disk.checkpoint(written, () -> {
+            changes.reuse(written);
             checkpointsInFlight--;
             bytesInFlight -= bytes;
             callbacks.forEach(Runnable::run);
         });
-        changes = new Changes();
     }
 
-    private void estimateLive() {
+    private void estimateLive(Changes written) {
         long items = 0;
         long bytes = 0;
         for (Replica replica : replicas.all()) {
             items += replica.state().items();
             bytes += replica.state().bytes();
         }
-        changes.estimateLive(items, bytes);
+        written.estimateLive(items, bytes);
     }
 
     private void saveNode() {

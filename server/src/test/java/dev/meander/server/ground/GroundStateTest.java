@@ -17,6 +17,7 @@ import dev.meander.wire.StepReply.Result;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GroundStateTest {
@@ -79,6 +80,31 @@ class GroundStateTest {
         assertThat(versions).isEmpty();
         east.forEachNoteSince(0, own, (page, end) -> versions.add(page.version(end)));
         assertThat(versions).containsExactly(2L);
+    }
+
+    @Test
+    void notesStayWholeWhileTheRoomOfForgottenOnesIsUsedAgain() {
+        long version = 1;
+        step(ground, arrive(version, 10));
+        for (int round = 0; round < 10; round++) {
+            long mark = ground.unforgottenMark();
+            StepRequest.Builder steps = StepRequest.newBuilder();
+            for (int i = 0; i < 333; i++) {
+                version++;
+                steps.addSteps(
+                        version % 2 == 0
+                                ? arrive(version, 100).setOrigin(WEST)
+                                : arrive(version, 10).setOrigin(EAST));
+            }
+            ground.apply(Command.newBuilder().setSteps(steps).build(), new Changes());
+            assertThat(notesSince(0)).hasSize(round == 0 ? 333 : 666).doesNotHaveDuplicates();
+            ground.apply(Command.newBuilder().setForget(mark).build(), new Changes());
+
+            assertThat(notesSince(0).reversed())
+                    .isEqualTo(LongStream.rangeClosed(version - 332, version)
+                            .boxed()
+                            .toList());
+        }
     }
 
     private List<Long> notesSince(long nanos) {

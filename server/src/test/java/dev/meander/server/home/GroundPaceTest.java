@@ -17,7 +17,7 @@ class GroundPaceTest {
         pace.answered(0, 2300 * MS);
         pace.waiting(100 * MS);
         assertThat(pace.isSwamped(2400 * MS)).isFalse();
-        assertThat(pace.isSwamped(3200 * MS)).isTrue();
+        assertThat(pace.isSwamped(4200 * MS)).isTrue();
     }
 
     @Test
