@@ -48,12 +48,19 @@ final class Chain {
 
     /** Whether pieces that are still to be cut should be placed first. The very first is cut where it is. */
     boolean canDeal() {
-        return isLong() && territories.pieces.size() > 1 && isPossible();
+        return isLong() && territories.pieces.size() > 1 && isNearlyEmpty();
+    }
+
+    boolean hasEnoughServers() {
+        return sites.staying.size() > Policy.COPIES
+                && lanes.stream()
+                        .allMatch(lane ->
+                                lane.stream().filter(site -> !site.accepts()).count() <= MOST_ABSENT * lane.size());
     }
 
     /** Whether the pieces, all cut, are too far from even for the balancer. */
     boolean isNeeded() {
-        if (!isPossible()) {
+        if (!isNearlyEmpty()) {
             return false;
         }
         double largest = territories.pieces.stream()
@@ -65,14 +72,9 @@ final class Chain {
         return worst >= LOPSIDED + largest / territories.unit();
     }
 
-    private boolean isPossible() {
+    private boolean isNearlyEmpty() {
         double expected = kind == RangeKind.GROUND ? territories.total() : 0;
-        return sites.staying.size() > Policy.COPIES
-                && territories.total() > 0
-                && territories.stored() <= Math.max(1, NEARLY_EMPTY * expected)
-                && lanes.stream()
-                        .allMatch(lane ->
-                                lane.stream().filter(site -> !site.accepts()).count() <= MOST_ABSENT * lane.size());
+        return territories.total() > 0 && territories.stored() <= Math.max(1, NEARLY_EMPTY * expected);
     }
 
     /** Takes every piece, in key order. */

@@ -32,6 +32,7 @@ public record ClusterState(
      * @param load as last reported
      * @param lasting the traffic that has kept up for the last few seconds
      * @param usual the traffic of the last minute or so
+     * @param habit the traffic of the last half hour, in which the last few minutes hardly count
      * @param recentMoves its moves of the last minutes, made while it had traffic
      * @param pending an order that was sent and does not show in the descriptor yet
      * @param divisible false for a while after it was told to split by load and did not
@@ -44,6 +45,7 @@ public record ClusterState(
             RangeLoad load,
             Traffic lasting,
             Traffic usual,
+            Traffic habit,
             double recentMoves,
             @Nullable Order pending,
             boolean divisible,

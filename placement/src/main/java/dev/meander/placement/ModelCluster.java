@@ -39,6 +39,7 @@ public final class ModelCluster {
         private Span span;
         private long leader;
         private boolean divisible = true;
+        private Traffic habit = Traffic.NONE;
         private long cutRound;
         private long warmRound;
         private @Nullable RangeDescriptor descriptor;
@@ -114,6 +115,12 @@ public final class ModelCluster {
         ranges.values().forEach(range -> range.load = null);
     }
 
+    /** As if the traffic had gone on for an hour. Until then it counts as new. */
+    public void makeHabit() {
+        memory = memory.roused();
+        ranges.values().forEach(range -> range.habit = Traffic.of(load(range)));
+    }
+
     public void setForecast(@Nullable Forecast forecast) {
         this.forecast = forecast;
         memory = memory.roused();
@@ -180,6 +187,7 @@ public final class ModelCluster {
                     load(range),
                     Traffic.of(load(range)),
                     Traffic.of(load(range)),
+                    range.habit,
                     0,
                     null,
                     range.divisible,
@@ -242,6 +250,7 @@ public final class ModelCluster {
         Range right = add(new Span(key, left.span.end()), left.nodes, left.leader);
         resize(left, key);
         left.cutRound = rounds;
+        left.habit = Traffic.NONE;
         return right;
     }
 

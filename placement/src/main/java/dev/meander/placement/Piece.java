@@ -19,6 +19,7 @@ final class Piece {
     /** A surge passes, so its searches should not drag the ground around it along with its pieces. */
     private static final double SURGE_SEARCH_WEIGHT = 0.15;
 
+    private static final double HABIT_LEEWAY = 1.5;
     private static final long NEW_MILLIS = 2000;
 
     final RangeState state;
@@ -73,8 +74,12 @@ final class Piece {
         busy = pending != null || state.leader() == 0 || isChanging(range);
     }
 
-    /** Work above {@code calmLimit} is a surge, and counts within seconds. The rest counts as it proves usual. */
-    void weigh(double calmLimit) {
+    /**
+     * Work above what its size explains is a surge, and counts within seconds. The rest counts as it proves usual. So do
+     * searches that have become a habit: spreading them as widely as a surge would make each ask many servers for good.
+     */
+    void weigh(double explained) {
+        double calmLimit = Math.max(explained, HABIT_LEEWAY * state.habit().readMicros() / Policy.COPIES);
         calmWork = Math.min(calmLimit, state.usual().work());
         surgeWork = Math.max(0, state.lasting().work() - calmLimit);
         Traffic calm = state.usual().worth(calmWork);

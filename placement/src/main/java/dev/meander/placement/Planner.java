@@ -147,59 +147,43 @@ public final class Planner {
         });
     }
 
-    /**
-     * Cuts the ranges of one kind and sets their goals. A small cluster makes all the coarse cuts and then places the
-     * pieces. A large one deals them out as a tree: a piece goes to its place on the chain before it is cut further.
-     */
+    /** Cuts the ranges of one kind and sets their goals. */
     private void arrange(Territories territories, RangeKind kind) {
         Supplier<Splits> splits =
                 Suppliers.memoize(() -> new Splits(sites.staying.size(), homes.pieces, state.forecast()));
-        List<Piece> uncut = new ArrayList<>();
+        Chain chain = new Chain(sites, territories, kind);
+        Dealer dealer = new Dealer(territories, chain, dealing.remove(kind));
         steps.each(() -> territories.pieces, 0.3, piece -> {
             if (splits.get().coarse(piece).length > 0) {
-                uncut.add(piece);
+                dealer.uncut.add(piece);
             }
         });
-        Chain chain = new Chain(sites, territories, kind);
-        Supplier<Boolean> dealt =
-                Suppliers.memoize(() -> (!uncut.isEmpty() || dealing.contains(kind)) && chain.canDeal());
-        Supplier<List<Piece>> chained = Suppliers.memoize(() -> {
-            boolean laid = tiled && (dealt.get() ? state.steady() : uncut.isEmpty() && chain.isNeeded());
-            if (dealt.get() && !(laid && uncut.isEmpty())) {
+        steps.once(() -> {
+            dealer.decide(tiled, state.steady());
+            if (dealer.isDealing()) {
                 dealing.add(kind);
-            } else {
-                dealing.remove(kind);
+                changing = true;
             }
-            return laid ? territories.pieces : List.of();
         });
-        steps.each(chained, 1, chain::place);
-        steps.eachCosting(chained, new Repair(sites, policy, territories)::mend);
-        steps.each(() -> uncut, 5, piece -> {
-            changing = true;
-            if (!dealt.get() || (!chained.get().isEmpty() && piece.arrived())) {
+        steps.each(dealer::toPlace, 1, chain::place);
+        steps.eachCosting(dealer::toPlace, new Repair(sites, policy, territories)::mend);
+        steps.each(() -> dealer.uncut, 5, piece -> {
+            if (dealer.mayCut(piece)) {
                 split(piece, splits.get().coarse(piece), chain.isLong() ? Chain.WAYS : Splits.MAX_WAYS);
             }
         });
-        Supplier<List<Piece>> whenCut = () -> !dealing.contains(kind) && (uncut.isEmpty() || territories.stored() > 1)
-                ? territories.pieces
-                : List.of();
         if (kind == RangeKind.GROUND) {
             Merges merges = new Merges(sites, ground, policy, orders);
-            steps.each(whenCut, 0.05, merges::note);
-            steps.each(whenCut, 0.2, merges::consider);
+            steps.each(dealer::toBalance, 0.05, merges::note);
+            steps.each(dealer::toBalance, 0.2, merges::consider);
             steps.once(merges::finish);
         }
-        balance(territories, kind, whenCut);
-        steps.each(
-                () -> uncut.isEmpty() && !dealing.contains(kind) && state.forecast() != null
-                        ? territories.pieces
-                        : List.of(),
-                0.5,
-                piece -> {
-                    if (piece.arrived()) {
-                        split(piece, splits.get().fine(piece), Splits.MAX_WAYS);
-                    }
-                });
+        balance(territories, kind, dealer::toBalance);
+        steps.each(() -> state.forecast() == null ? List.of() : dealer.toCutFinely(), 0.5, piece -> {
+            if (piece.arrived()) {
+                split(piece, splits.get().fine(piece), Splits.MAX_WAYS);
+            }
+        });
     }
 
     /** Orders the split if the piece can take one now. */

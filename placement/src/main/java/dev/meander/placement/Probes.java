@@ -14,8 +14,8 @@ import dev.meander.geo.Span;
 final class Probes {
     private static final double GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
     private static final int CENTRES = 12;
-    private static final double[] METRES = {250, 900, 3000, 12_000};
-    private static final double[] WEIGHTS = {1.2, 2.4, 0.4, 0.1};
+    private static final double[] METRES = {500, 900, 3000, 12_000};
+    private static final double[] WEIGHTS = {5, 2.5, 0.2, 0.1};
 
     static final int COUNT = CENTRES * METRES.length;
 

@@ -12,11 +12,20 @@ final class Score {
     private static final double[] CUT = {13.0 / 3, 4.0 / 3, 1.0 / 3, 0};
 
     private static final double SIZE_BAND = 0.05;
-    private static final double SIZE_WEIGHT = 15;
+    private static final double SIZE_WEIGHT = 5;
     private static final double CALM_BAND = 0.3;
     private static final double CALM_WEIGHT = 2;
     private static final double SURGE_BAND = 0.2;
     private static final double SURGE_WEIGHT = 30;
+    /** The weights above give way where searches gain much. These are walls, which keep the worst server in bounds. */
+    private static final double FULL_BAND = 0.15;
+
+    private static final double FULL_WEIGHT = 300;
+    private static final double BUSY_BAND = 0.85;
+    private static final double BUSY_WEIGHT = 60;
+    /** The rest of the searches are taken to follow the items, so that quiet ground stays together too. */
+    private static final double MOST_SEEN = 0.9;
+
     private static final double COPY_PRICE = 0.2;
     /** A busy range costs more to move, so that noise in its load cannot pay for it. */
     private static final double DISTURBANCE_PRICE = 0.15;
@@ -39,10 +48,9 @@ final class Score {
         workUnit = sites.workUnit();
         calmTotal = sites.all.stream().mapToDouble(site -> site.calmWork).sum() / Policy.COPIES;
         surgeTotal = sites.all.stream().mapToDouble(site -> site.surgeWork).sum() / Policy.COPIES;
-        // Searches are taken to follow the items, and up to half of them to follow the searches seen lately.
         double reads =
                 territories.pieces.stream().mapToDouble(piece -> piece.searches).sum();
-        double seen = 0.5 * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
+        double seen = MOST_SEEN * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
         double perSize = (1 - seen) / unit;
         double perMicro = reads == 0 ? 0 : seen * territories.total() / unit / reads;
         searches = territories.pieces.stream()
@@ -53,12 +61,14 @@ final class Score {
 
     /** The cost of a server's imbalance, were it to gain this much size and work. */
     double imbalance(Site site, double size, double calmWork, double surgeWork) {
-        double cost = SIZE_WEIGHT * beyond(Math.abs(territories.excess(site) + size / unit), SIZE_BAND);
+        double excess = territories.excess(site) + size / unit;
+        double cost = SIZE_WEIGHT * beyond(Math.abs(excess), SIZE_BAND) + FULL_WEIGHT * beyond(excess, FULL_BAND);
         if (ground) {
             double calm = site.calmWork + calmWork - calmTotal * site.share;
             double surge = site.surgeWork + surgeWork - surgeTotal * site.share;
             cost += CALM_WEIGHT * beyond(calm / workUnit, CALM_BAND)
-                    + SURGE_WEIGHT * beyond(surge / workUnit, SURGE_BAND);
+                    + SURGE_WEIGHT * beyond(surge / workUnit, SURGE_BAND)
+                    + BUSY_WEIGHT * beyond((calm + surge) / workUnit, BUSY_BAND);
         }
         return cost;
     }

@@ -63,9 +63,9 @@ final class Territories {
         }
     }
 
-    void weigh(Piece piece, double calmLimit) {
+    void weigh(Piece piece, double explained) {
         piece.goal.forEach(site -> account(piece, site, -1));
-        piece.weigh(calmLimit);
+        piece.weigh(explained);
         piece.goal.forEach(site -> account(piece, site, 1));
     }
 

@@ -340,6 +340,31 @@ class PlannerTest {
         assertThat(cluster.ranges(Span.GROUND).size()).isLessThanOrEqualTo(ranges + 1);
     }
 
+    @Test
+    void searchesThatBecomeAHabitAreGatheredOnFewerServersAndThenRest() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        long[] crowd = Arrays.copyOfRange(CELLS, 7000, 7300);
+        Span hot = new Span(new Key(crowd[0], 0), new Key(crowd[crowd.length - 1], 0));
+        cluster.setTraffic(span -> traffic(span, crowd, 0.15));
+        rest(cluster);
+        int spread = sums(cluster, hot, range -> 1).size();
+
+        cluster.makeHabit();
+        rest(cluster);
+        assertThat(sums(cluster, hot, range -> 1).size()).isLessThan(spread);
+        assertThat(peak(
+                        sums(
+                                cluster,
+                                Span.GROUND,
+                                range -> Traffic.of(cluster.load(range)).replicaWork()),
+                        24))
+                .isLessThan(2);
+        long copied = cluster.itemsCopied();
+        cluster.makeHabit();
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+    }
+
     private static RangeLoad traffic(Span span, long[] crowd, double surge) {
         double share = (1 - surge) * Forecast.count(CELLS, span) / CELLS.length
                 + surge * Forecast.count(crowd, span) / crowd.length;

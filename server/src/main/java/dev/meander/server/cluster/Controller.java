@@ -34,6 +34,9 @@ final class Controller {
     /** A newcomer that knew only the control range's servers would fetch its whole map from them. */
     private static final int INTRODUCTIONS = 30;
 
+    /** Between newcomers, each of which then reports, calls on its witnesses and fetches the map. */
+    private static final long JOIN_NANOS = 3 * Timing.MILLI;
+
     private static final int MAX_SAMPLE = 200_000;
     private static final long SWEEP_NANOS = 10 * Timing.SECOND;
 
@@ -45,6 +48,7 @@ final class Controller {
     private final Planning planning;
     private final Statuses statuses;
     private long sweepNanos;
+    private long queueEndNanos;
 
     Controller(Host host, Consumer<OrderBatch> executeHere) {
         this.host = host;
@@ -99,6 +103,10 @@ final class Controller {
             return failed(
                     Failure.Code.CONFLICT,
                     "a running server is already named " + server.getName() + "; stop it, or use another name");
+        } else {
+            long now = host.loop().nanos();
+            queueEndNanos = Math.clamp(queueEndNanos + JOIN_NANOS, now, now + Timing.SILENCE);
+            reply.setWaitMs((int) ((queueEndNanos - now) / Timing.MILLI));
         }
         return answered(ControlReply.newBuilder().setJoin(reply));
     }

@@ -181,6 +181,7 @@ final class Ledger {
                 entry.load,
                 entry.traffic.lasting().times(entry.load.getCrowded() ? headroom.crowdCost() : 1),
                 entry.traffic.usual(),
+                entry.traffic.habit(),
                 entry.recentMoves,
                 entry.pending,
                 now >= entry.divisibleNanos,

@@ -85,6 +85,7 @@ final class Membership {
         ask(seed, JoinRequest.newBuilder().setServer(host.self()), message -> {
             JoinReply reply = message.getControlReply().getJoin();
             long now = host.loop().nanos();
+            dueNanos = now + reply.getWaitMs() * Timing.MILLI;
             if (reply.getEnrolled()) {
                 host.joined(reply.getCluster());
                 host.map().learn(reply.getMap());

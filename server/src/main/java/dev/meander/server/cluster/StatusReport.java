@@ -75,6 +75,7 @@ final class StatusReport {
                         idle,
                         Traffic.NONE,
                         Traffic.NONE,
+                        Traffic.NONE,
                         0,
                         null,
                         false,
