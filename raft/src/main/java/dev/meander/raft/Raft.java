@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * emits what is then due. This class holds the changes of term and role, and the rules for granting votes.
  */
 public final class Raft {
+    /** After a split vote: the time that the other voters get to decide it. */
+    private static final int TIE_TICKS = 3;
+
     private final long self;
     private final int electionTicks;
     private final RandomGenerator random;
@@ -375,7 +378,7 @@ public final class Raft {
             outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setRejected(true);
         } else if (lead >= 0 && !isLoyal()) {
             outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setTerm(request.getTerm());
-            if (election != null && (lead > 0 || request.getFrom() > self)) {
+            if (election != null && outranks(request)) {
                 election.yieldToRival();
             }
         }
@@ -393,7 +396,15 @@ public final class Raft {
             ledger.set(term(), request.getFrom());
             owesVote = true;
             resetTimer();
+        } else if (election != null && !election.isPreVote() && !outranks(request)) {
+            // Of two candidates for one term the greater tries again soon, so that a tie costs no whole time-out.
+            ticksToCampaign = Math.min(ticksToCampaign, TIE_TICKS);
         }
+    }
+
+    private boolean outranks(RaftMessage rival) {
+        int lead = log.compareEnd(rival.getIndex(), rival.getLogTerm());
+        return lead > 0 || (lead == 0 && rival.getFrom() > self);
     }
 
     private void onVoteReply(RaftMessage reply) {

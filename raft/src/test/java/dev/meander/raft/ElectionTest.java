@@ -158,4 +158,16 @@ class ElectionTest {
         group.heal();
         return group.dropped.getLast();
     }
+
+    @Test
+    void aSplitVoteIsSettledWellWithinATimeOut() {
+        Group group = new Group(3, Group.voters(1, 2, 3), 1);
+        group.isolate(3);
+        group.raft(1).campaign();
+        group.raft(2).campaign();
+        group.settle();
+        assertThat(group.leaders()).isEmpty();
+        group.tick(Replica.ELECTION_TICKS / 2);
+        assertThat(group.leaders()).containsExactly(2L);
+    }
 }

@@ -88,6 +88,25 @@ class LeaseScenarioTest {
         stage.finish();
     }
 
+    @Test
+    void anEchoOfAnEarlierStartRenewsNothing() {
+        long node = follower.host().self().getId();
+        follower.stop(false);
+        follower.start();
+        stage.cluster.network.setCensor(message -> message.getPeer().getFrom() == node
+                ? message.toBuilder()
+                        .setPeer(message.getPeer().toBuilder().clearTo())
+                        .build()
+                : message);
+        stage.world.runFor(600 * MILLIS);
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(5 * SECONDS);
+        Runnable heal = separate(follower, leader, successor);
+        awaitLapse(follower);
+        heal.run();
+        stage.finish();
+    }
+
     private Runnable separate(Machine one, Machine... others) {
         List<Computer> rest = Stream.of(others).map(machine -> machine.computer).toList();
         return stage.cluster.network.separate(List.of(one.computer), rest);

@@ -10,6 +10,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.SimNetwork;
+import dev.meander.wire.Order;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
@@ -68,6 +69,30 @@ class LivenessScenarioTest {
         }
         assertThat(savedAfter).hasSize(1);
         revive.run();
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void ordersToHandOverDoNotProlongTheWaitForADeadReader(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(bike(0), PLACE);
+        Machine victim = stage.leader(key(bike(0), PLACE));
+        long range = stage.cluster.rangeOf(key(bike(0), PLACE)).getId();
+        victim.stop(true);
+        List<Boolean> saved = new ArrayList<>();
+        stage.client.write(
+                List.of(Edit.put(bike(0), PLACE)),
+                outcomes -> saved.add(outcomes.getFirst().saved()));
+        for (int turn = 0; turn < 30; turn++) {
+            Machine next = stage.cluster.running().get(turn % 2);
+            stage.cluster.order(Order.newBuilder()
+                    .setRange(range)
+                    .setLead(next.host().self().getId()));
+            stage.world.runFor(100 * MILLIS);
+        }
+        assertThat(saved).containsExactly(true);
+        victim.start();
         stage.finish();
     }
 

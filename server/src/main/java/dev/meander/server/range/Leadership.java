@@ -147,6 +147,10 @@ public final class Leadership {
 
     /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
     boolean handOver(long node) {
+        // A successor would begin the wait for that reader's lease all over again.
+        if (hasSilentReader() && !replica.peers().shouldHandOver()) {
+            return false;
+        }
         long best = 0;
         for (long voter : replica.descriptor().getMembers().getVotersList()) {
             boolean fit = voter != replica.self()
@@ -171,6 +175,11 @@ public final class Leadership {
         return replica.descriptor().getLeaving() == replica.self()
                 ? Mover.joinedAt(voter) > Mover.joinedAt(other)
                 : raft.match(voter) > raft.match(other);
+    }
+
+    private boolean hasSilentReader() {
+        return replica.descriptor().getReadersList().stream()
+                .anyMatch(reader -> replica.peers().isOverdue(Ids.nodeOf(reader)));
     }
 
     /** Whether a change of the descriptor may be proposed. */

@@ -82,6 +82,10 @@ final class Peer {
         return isShared(tick) ? tick - Math.max(heardTick, sharedSinceTick) : 0;
     }
 
+    boolean isOverdue(long tick) {
+        return silentTicks(tick) > cadence.beat() + 1;
+    }
+
     /** Silence that is not held against it, because it has lately been late and yet alive. */
     int lateTicks(long tick) {
         return tick < lateUntilTick ? lateTicks : 0;
@@ -90,7 +94,7 @@ final class Peer {
     /** Whether idle replicas may go on skipping ticks. Asking clears the news. */
     boolean takeCalm(long tick) {
         pledge();
-        boolean calm = !changed && silentTicks(tick) <= cadence.beat() + 1;
+        boolean calm = !changed && !isOverdue(tick);
         changed = false;
         return calm;
     }

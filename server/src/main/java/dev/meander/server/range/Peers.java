@@ -99,6 +99,11 @@ final class Peers {
         return peer != null && peer.full;
     }
 
+    boolean isOverdue(long node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.isOverdue(replicas.ticks());
+    }
+
     boolean isStopping(long node) {
         Peer peer = peers.get(node);
         return node == services.node() ? stopping : peer != null && peer.stopping;
