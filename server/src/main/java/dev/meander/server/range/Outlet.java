@@ -22,7 +22,6 @@ final class Outlet implements Output {
     private boolean replyAwaited;
 
     private long awaitedIndex;
-    private boolean frugal;
 
     Outlet(Replica replica) {
         this.replica = replica;
@@ -43,10 +42,9 @@ final class Outlet implements Output {
 
     void flush() {
         // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
-        frugal = raft.isLeader()
+        raft.setSyncFirst(raft.isLeader()
                 && replica.replicas().pacer.isFrugal()
-                && replica.leadership().filter(Leadership::isSteady).isPresent();
-        raft.setSyncFirst(frugal && replica.kind() == RangeKind.GROUND);
+                && replica.leadership().filter(Leadership::isSteady).isPresent());
         raft.flush(this);
     }
 
@@ -64,7 +62,9 @@ final class Outlet implements Output {
         return switch (message.getType()) {
             case APPEND -> {
                 if (message.getEntriesCount() > 0) {
-                    yield frugal && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
+                    // One follower is enough only if it learns of the leader's sync too, and so can expose an old disk.
+                    boolean synced = message.getSynced() == message.getIndex() + message.getEntriesCount();
+                    yield synced && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
                             ? Urgency.TICK
                             : Urgency.ROUND;
                 }
