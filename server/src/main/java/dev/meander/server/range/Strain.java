@@ -25,8 +25,8 @@ public final class Strain {
     private static final double RISE_PER_PERIOD = 0.03;
     private static final double LATE_PER_TICK = 0.1;
 
-    /** A crowd's ground makes this many times as much work, for its size, as the server's ground as a whole. */
-    private static final double CROWD_DENSITY = 3.5;
+    /** A crowd's ground makes this many times as much work, for its size, as the server's other ground. */
+    private static final double CROWD_DENSITY = 4;
     /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
     private static final long CHOKED_NANOS = 150_000_000;
 
@@ -46,7 +46,8 @@ public final class Strain {
 
     private double busy;
     private double speed = 1;
-    private double workPerItem;
+    private double groundWork;
+    private double groundItems;
     private double crowdShare = 1;
 
     Strain(Replicas replicas) {
@@ -71,8 +72,9 @@ public final class Strain {
 
     /** Whether it has far more than its share of this server's work. Load that rises everywhere makes no crowd. */
     public boolean isCrowded(Replica replica) {
-        return work(replica)
-                > CROWD_DENSITY * workPerItem * (double) replica.state().items();
+        double work = work(replica);
+        double items = (double) replica.state().items();
+        return groundItems > items && work * (groundItems - items) > CROWD_DENSITY * (groundWork - work) * items;
     }
 
     /**
@@ -104,17 +106,16 @@ public final class Strain {
 
     private void weigh() {
         double work = 0;
-        double groundWork = 0;
-        long items = 1;
+        groundWork = 0;
+        groundItems = 0;
         for (Replica replica : replicas.all()) {
             double own = work(replica);
             work += own;
             if (replica.kind() == RangeKind.GROUND) {
                 groundWork += own;
-                items += replica.state().items();
+                groundItems += (double) replica.state().items();
             }
         }
-        workPerItem = groundWork / items;
         // Time to spare is no proof of speed, but the work done sets a floor at once, as when a server has warmed up.
         double shown = Math.clamp(work / Math.max(busy, LEAST_BUSY) / FULL_WORK, LEAST_SPEED, 1);
         // Where every server holds every range, smaller pieces relieve nobody.
