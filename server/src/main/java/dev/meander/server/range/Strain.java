@@ -74,7 +74,8 @@ public final class Strain {
     public boolean isCrowded(Replica replica) {
         double work = work(replica);
         double items = (double) replica.state().items();
-        return groundItems > items && work * (groundItems - items) > CROWD_DENSITY * (groundWork - work) * items;
+        // A few idle items are no measure for the rest.
+        return groundItems > 2 * items && work * (groundItems - items) > CROWD_DENSITY * (groundWork - work) * items;
     }
 
     /**
