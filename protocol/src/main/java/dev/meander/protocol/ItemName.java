@@ -17,6 +17,8 @@ public final class ItemName {
 
     private final byte[] bytes;
     private final long hash;
+    /** Decoded when first needed. Threads that race for it decode the same. */
+    private @Nullable String layer;
 
     /** Keeps the array, and trusts it to be well formed. */
     public ItemName(byte[] bytes) {
@@ -65,7 +67,12 @@ public final class ItemName {
     }
 
     public String layer() {
-        return new String(bytes, 1, idOffset() - 1, UTF_8);
+        String decoded = layer;
+        if (decoded == null) {
+            decoded = new String(bytes, 1, idOffset() - 1, UTF_8);
+            layer = decoded;
+        }
+        return decoded;
     }
 
     public String id() {

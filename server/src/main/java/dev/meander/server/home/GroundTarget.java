@@ -31,6 +31,9 @@ final class GroundTarget {
     private static final long MAX_PROBED_REST_NANOS = 100_000_000L;
 
     private static final long MAX_REST_NANOS = 500_000_000L;
+    /** Asking a dead server costs a whole time-out, in which the others may elect a leader. */
+    private static final long SHUN_NANOS = 1_500_000_000L;
+
     private static final int MAX_REQUEST_BYTES = 256 << 10;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -67,6 +70,10 @@ final class GroundTarget {
 
     private long probedNanos = LONG_AGO;
     private long lostNanos;
+    /** The last node that gave no answer. */
+    private long silent;
+
+    private long silentNanos;
     private int turn;
     private boolean due;
     private boolean lost;
@@ -303,6 +310,10 @@ final class GroundTarget {
             heardNanos = LONG_AGO;
             cause = failure.getMessage();
         }
+        if (failure.getCode() == Failure.Code.IN_DOUBT || failure.getCode() == Failure.Code.NOT_SENT) {
+            silent = asked;
+            silentNanos = services.loop().nanos();
+        }
         if (hint.getTerm() == term && asked == node && !resting) {
             node = failure.getCode() == Failure.Code.OVERLOADED ? asked : nextVoter(asked);
             rest();
@@ -327,8 +338,13 @@ final class GroundTarget {
 
     private long nextVoter(long other) {
         List<Long> voters = hint.getRange().getMembers().getVotersList();
-        long next = Ids.nodeOf(voters.get(Math.floorMod(turn++, voters.size())));
-        return next != other ? next : Ids.nodeOf(voters.get(Math.floorMod(turn++, voters.size())));
+        long shunned = services.loop().nanos() - silentNanos < SHUN_NANOS ? silent : 0;
+        for (int tries = 1; ; tries++) {
+            long next = Ids.nodeOf(voters.get(Math.floorMod(turn++, voters.size())));
+            if ((next != other && next != shunned) || tries > voters.size()) {
+                return next;
+            }
+        }
     }
 
     private StepRequest.Builder request(Key about) {
