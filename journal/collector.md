@@ -1,0 +1,43 @@
+# The garbage collector
+
+On machines of one core, G1 stopped a server with 1.5 million copies for 30 to 95 ms at a time, and queries are to take 10.
+
+Each row is one run of the peak mix on three servers with 1.5 million items and `-Xmx2g`, measured for 30 to 45 s after a
+warm-up, on a machine whose other cores were busy. The pauses are those of the worst server, and CPU is all three servers'.
+
+| Setting | Collector | Query p99, ms | p99.9 | Longest pause, ms | Paused in all, ms | CPU, µs an operation | Resident, GB |
+|---|---|---|---|---|---|---|---|
+| A core each, 2,850 a second (f69473f) | G1 | 1.7 | 5.7 | 78 | 530 | 253 | 1.4 |
+| | G1, 16 MB young | 1.4 | 5.2 | 51 | 795 | 226 | 1.2 |
+| | Serial, 16 MB young | 1.5 | 5.8 | 236 | 621 | 233 | 0.9 |
+| | ZGC | 1.7 | 5.8 | 0.3 | 0 | 260 | 2.0 |
+| | Generational Shenandoah | 1.5 | 4.7 | 2 | 4 | 279 | 2.2 |
+| A core each, 14,000 a second (a90007b) | G1 | 2.8 | 7.7 | 67 | 495 | 90 | 1.2 |
+| | G1, 16 MB young | 2.7 | 6.9 | 25 | 1,253 | 91 | 1.4 |
+| | ZGC | 3.2 | 8.3 | 6 | 6 | 113 | 2.2 |
+| | Generational Shenandoah | **2.2** | 7.6 | 8 | 22 | 94 | 2.2 |
+| Each core shared with a busy loop, 4,000 a second (a90007b) | G1 | 4.5 | 8.8 | 113 | 683 | 164 | 1.2 |
+| | G1, 8 MB young | 4.4 | 8.4 | 40 | 1,448 | 163 | 1.2 |
+| | Serial, 16 MB young | 3.7 | 6.7 | 191 | 949 | 145 | 0.9 |
+| | ZGC | 3.7 | 6.7 | 13 | 19 | 172 | 1.8 |
+| | Generational Shenandoah | **2.2** | 7.5 | 10 | 13 | 183 | 2.2 |
+| Two cores each, of three in all, 14,000 a second (66b03d0) | G1 | 3.2 | 7.1 | 88 | 479 | 127 | 1.2 |
+| | Generational Shenandoah | 2.9 | 7.6 | 9 | 17 | 131 | 2.2 |
+
+We expected the pauses to show in the queries' p99. They hardly do, because a hedge reaches another replica within a few
+milliseconds. The gain should be larger where round trips are longer or the hedges' budget is spent, which was not measured.
+
+## The choice
+
+**Shenandoah for a server that has a machine of one or two cores, and G1 elsewhere.**
+
+- A small young generation shortens G1's pauses but doubles their sum, since the writes in progress survive every collection.
+- ZGC keeps its heap in shared memory, which by default gets no huge pages. That is our guess at its 25% more CPU.
+- Shenandoah goes through its whole heap before it collects. That is harmless on a server's own small machine, but a local
+  cluster would take half of a workstation. `SoftMaxHeapSize` did not bound it, and the one run with it failed 204 operations.
+  A collection every 5 s did bound it, to 1.6 GB of 4, but needs the rate of allocation to be known.
+- Shenandoah's threads look at the heap every 1 to 10 ms, which cost an idle server 1.9% of a core. At 20 to 50 ms it is 0.5%. With
+  that, two imports of 3.3 million items, which filled half of the heap, never paused a one-core server for over 5.1 ms.
+- Oracle's builds lack it, and so keep G1.
+
+G1's goal stays at 20 ms. At 50 ms an import's pauses halved, but the peak mix had pauses of over 100 ms rather than 35.
