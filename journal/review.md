@@ -32,8 +32,35 @@ replies before any fix, and that test stays.
 Three real servers with heaps of 1 GB then took 2,400 values of 1 MiB, from up to four importers at once, with one
 server paused for 6 s midway. No import failed.
 
+## Standing leases, and followers that commit by themselves
+
+These came later, with the column layout, the home slabs and merging in memory, and were read the same way: state the
+invariant, then look for an order of events that breaks it. Each test below failed before its fix.
+
+| Fault | How it showed | Fix | Test |
+|---|---|---|---|
+| **A stale read.** The leader remembers the highest index that a reader has reported, across the reader's restarts. That was sound while no follower could be ahead of the leader's commit index, at which it grants. A follower that commits by its own sync can be. | By reading. A follower applies entry N, its report arrives and its acknowledgements do not. It restarts at N-1 and gets a lease there, and N then completes by the old report. | A grant's index is at least the highest that any follower was told it may commit. | `RestartedReaderTest` |
+| **A committed entry was lost to one old disk.** A home that fed only one follower promptly committed by a sync of its own, of which no peer had heard. A copy of its disk without that sync passed as sound, and won the other follower's vote. | One seed: a write applied twice | Such a home syncs first, so the append carries the count. Other appends go to both followers at once. | `RecentDiskTest` |
+| An idle replica's turns follow its server's `lease.ms`, but its lease is the one that the cluster was founded with. | Founded with 400 or 700 ms and restarted with the default, idle replicas had no lease 21% or 4% of the time | It rests only while its lease outlasts a turn. | `RestartedReaderTest` |
+
+- **Raising the grant, not capping the report.** Capping a report at the leader's commit index fails if the report of the
+  earlier process comes late, after the grant and the commit.
+- **Syncing first, not telling the peers afterwards.** A notice after the commit costs a packet, and can be lost with the
+  power while the step gets through. Syncing first costs a write one local sync, only where that is less than a round trip.
+
+The stale read needs two separate losses around a restart, and no seed found it. After its fix, 1,200 seeds with more partitions,
+short elections, long leases and up to 15% of each batch's parts lost found nothing else.
+
+Raft's own simulation had stopped requiring a read to cover what followers had committed, which is the very property that
+the grants relied on. It requires that again, of the index that grants now use.
+
+Wrong guesses: that a reply or a checkpoint could see a reused array (all copy before the loop goes on, and a checkpoint's room
+is reused only once it is durable), and that a frozen range could outlive the lease of the range that absorbs it (that lease holds
+up the merged range's writes, and its parts' too).
+
 ## Left as it is
 
 - A server keeps a mark for every range that has ever left it, and never drops one.
 - A replica's id holds 23 bits of its range's generation, so the order of two ids breaks after 8 million changes of one range.
 - Unfinished frames are bounded for each link, not in total.
+- `lease.ms` cannot be changed in a cluster that exists.
