@@ -9,7 +9,7 @@ final class Headroom {
     /** Moving a crowd helps only if the other servers have more to spare. */
     private static final double ABOVE_MEAN = 0.1;
 
-    private static final double MOST_CROWD_COST = 3;
+    private static final double MOST_CROWD_COST = 2;
     private static final double RISE_PER_SECOND = 0.4;
     private static final double FALL_PER_SECOND = 0.01;
     private static final double MEAN_PER_REPORT = 0.02;

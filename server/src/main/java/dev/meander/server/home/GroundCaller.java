@@ -54,6 +54,8 @@ final class GroundCaller {
         }
     }
 
+    final Bursts bursts = new Bursts();
+
     private final Services services;
     private final Replicas replicas;
     private final StepService local;
@@ -101,6 +103,7 @@ final class GroundCaller {
     void tick(long nowNanos) {
         targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
         allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
+        bursts.tick(nowNanos);
         List.copyOf(targets.values()).forEach(target -> target.tick(nowNanos));
     }
 
@@ -176,5 +179,6 @@ final class GroundCaller {
         List<GroundTarget> flushing = List.copyOf(due);
         due.clear();
         flushing.forEach(GroundTarget::flush);
+        bursts.flushed();
     }
 }

@@ -35,6 +35,9 @@ final class GroundTarget {
     private static final long SHUN_NANOS = 1_500_000_000L;
 
     private static final int MAX_REQUEST_BYTES = 256 << 10;
+    /** So many are worth a packet of their own. */
+    private static final int AMPLE_STEPS = 16;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
@@ -167,6 +170,9 @@ final class GroundTarget {
     }
 
     private boolean mayCall() {
+        if (steps.size() < AMPLE_STEPS && !caller.bursts.admits(node)) {
+            return false;
+        }
         return calls.isEmpty()
                 || pace.mayCall(
                         calls.getFirst().sentNanos,
@@ -236,6 +242,7 @@ final class GroundTarget {
         heardNanos = Math.max(heardNanos, call.sentNanos);
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
+        caller.bursts.answered(call.node, call.sentNanos, now);
         if (pace.isLate(now)) {
             survey();
         }

@@ -70,13 +70,17 @@ final class Reshaping {
         }
         parent.describe(parts.getFirst());
         parent.reader.readMicros.restart(parent.services().loop().nanos());
-        for (RangeDescriptor part : parts.subList(1, parts.size()).reversed()) {
+        // A crowd's writes cost their leader most, so its pieces start out led by all who are known to be alive.
+        List<Long> leaders = parent.state().items() > 0 ? parent.descriptor().getReadersList() : List.of();
+        for (int i = parts.size() - 1; i > 0; i--) {
+            RangeDescriptor part = parts.get(i);
+            boolean campaign = leaders.size() > 1 ? leaders.get(i % leaders.size()) == parent.self() : leading;
             RangeState state = parent.state().splitOff(Wire.span(part).start(), replicas.persistence.changes());
             if (replicas.wasRemoved(part.getId(), parent.self())) {
                 replicas.persistence.changes().deleteRows(Wire.span(part));
                 continue;
             }
-            Replica child = replicas.create(Replicas.newborn(part, parent.self()), state, leading);
+            Replica child = replicas.create(Replicas.newborn(part, parent.self()), state, campaign);
             child.reader.lease.inherit(parent.reader.lease);
             child.usedNanos = parent.usedNanos;
         }

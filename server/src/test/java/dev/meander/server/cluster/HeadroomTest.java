@@ -31,10 +31,10 @@ class HeadroomTest {
         report(0.8f, 0.5f, 20);
         assertThat(headroom.crowdCost()).isEqualTo(1);
         report(1, 0.5f, 6);
-        assertThat(headroom.crowdCost()).isEqualTo(3);
+        assertThat(headroom.crowdCost()).isEqualTo(2);
         report(0.8f, 0.5f, 20);
-        assertThat(headroom.crowdCost()).isBetween(2.5, 2.9);
-        report(0.5f, 0.5f, 200);
+        assertThat(headroom.crowdCost()).isBetween(1.5, 1.9);
+        report(0.5f, 0.5f, 100);
         assertThat(headroom.crowdCost()).isEqualTo(1);
     }
 
