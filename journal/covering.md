@@ -33,6 +33,9 @@ range). For a circle it is tight to a millimetre and one part in ten million. Fo
 cells that it finds. `Circle.minDistanceMeters` does the same descent without a covering to start from, and takes
 2.4 µs, so the nearest search avoids it.
 
+Reading the grid's runs from tables, one for each of up to four grandparent cells, gave the same spans for 3 million
+random circles in 0.30 µs against 0.36. That did not pay for its 35 lines, and was not committed.
+
 ## One distance, the same everywhere
 
 Client and server must agree on what is inside, and every replica on an item's cell. Java lets `Math.sin` differ in

@@ -8,15 +8,15 @@ arrays must take writes, and a nearest search must cost what N costs.
 
 ## The choice
 
-Each layer of a range is a B+ tree in key order. A leaf is a block of up to 64 rows and 16 KB: rows back to back in
-their wire layout, with latitude and longitude repeated in columns as 32-bit fractions of a turn. An inner node keeps
+Each layer of a range is a B+ tree in key order. A leaf is a block of up to 64 rows and 16 KB: see
+[columns.md](columns.md) for its layout. An inner node keeps
 each child's exact bounding box, so the tree is also a Hilbert R-tree.
 
 - **Area searches** prune by box, take blocks that are wholly inside untested, and sieve the rest between two
   ellipses. Only rows between the ellipses (about 15 cm of a 1 km circle) get the exact distance. Hits are one 64-bit
   mask a block, and are copied run by run at the end.
 - **Pages** over several layers are cut by a quickselect on the masks, so the layers are never merged. A page also
-  ends after about 256 blocks, whether or not anything matched; with many layers, each still gets four.
+  ends after 384 sieved blocks or 1,536 whole ones, whether or not anything matched; each layer gets at least four.
 - **Nearest searches** are best-first over all trees at once. Rows come out in their final order, so the first copy
   of a name is its nearest. A child whose box is a point is a pile: it takes one place in the queue, and is read in
   key order as far as needed. That is why boxes are exact doubles.
@@ -34,6 +34,8 @@ Set aside on paper, not built:
 
 ## Figures
 
+These are for the first layout, with whole rows back to back; [columns.md](columns.md) has later ones.
+
 `IndexBenchmark`: 2 million items in 20 cities and 20 ranges, 12-byte ids, 64-byte values, each call at a random
 item's place.
 
@@ -47,7 +49,7 @@ average of 44 from other work**. Medians moved by 1.7x from run to run, and best
 columns ran at the same time. The prototype is one read-only sorted array with no layers, ranges, pages or reply, on
 data of the same shape; idle, it took 2.2, 5, 18 and 77 µs for the radius rows without values.
 
-| Search | Goal | Prototype | First version (1db1f53) | Now | Vector API (7132533) |
+| Search | Goal | Prototype | First version (1db1f53) | Rows (f69473f) | Vector API (7132533) |
 |---|---|---|---|---|---|
 | 10 results | 2 | 4.0 (3.9) | 7.6 (6.6) | 4.3 (4.0) | 5.7 (5.1) |
 | 100 | 5 | 7.7 (7.0) | 11.1 (10.7) | 11.1 (7.3) | 6.6 (6.4) |
@@ -94,6 +96,10 @@ of a large search's profile, and whole searches showed no gain above the noise. 
 the load, do not use that loop. The incubating module would need a flag in every build and launch, and prints a
 warning at each start. The scalar loop stays.
 
+The two were not run against each other on the peak mix, because the difference could not show there: in a profile of a server
+under that mix the whole loop is 47 of 31,565 samples, or 0.15%. In `bench peers` it is 1.4% to 3.8%. Positions now lie 28 bytes
+apart, so vectors would also need a column of their own, for 8 bytes an item.
+
 ## How it is checked
 
 `SearcherTest` compares pages, boxes and nearest-N with brute force over random writes, splits, holes and piles, at
@@ -105,6 +111,6 @@ taking a row while an equal bound was unopened.
 ## Limits
 
 - A nearest search cannot pause, so the nearest 10,000 hold the loop for over 2 ms.
-- Distinct positions within a centimetre or two of the Nth distance are all measured. A pile on one exact coordinate
-  is cheap; one smeared over a centimetre costs its size.
+- Distinct positions within a micrometre, or two parts in a million, of the Nth distance are all measured. A pile on
+  one exact coordinate is cheap; one smeared that finely costs its size.
 - Each range and each layer that a nearest search opens adds to it: about 0.35 µs when warm, and 4 for a cold layer.

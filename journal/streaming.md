@@ -39,6 +39,20 @@ The second and third rows were run alternately. We had guessed that hashing woul
 cache misses and long probes. With the last row, warm streams ran at 3.5 to 5.2 million items a second in one series and at 1.9 to
 2.1 million in a later one, with the client's thread half idle. A JVM's first stream ran at 1.1 million.
 
+Hashing did matter for answers of thousands, whose table stays in the cache: dropping repeats was two thirds of the client's CPU for
+10,000 items. Three changes followed, timed alone in ns a name:
+
+| | 10,000 in one reply | 60,000 in pages | 4.5 million |
+|---|---|---|---|
+| A multiplying hash (`IdHash`) in place of Guava's two | 23 | 41 | 87 |
+| Its keys worked out once, and one probe for a new name | 18 | 35 | 87 |
+| Touching only the tags, a first table twice as large, growing fourfold while small | 16 | 22 | 65 to 75 |
+
+An answer of one reply skips the table. `DistinctRows` first looks for any two equal hashes, in a throwaway array, and builds the table
+only if it finds some. Its first version looked at each layer's rows apart, and an existing test showed that a reply may name a layer twice.
+Having the server prove that two of its ranges share no name was set aside: after a restart it cannot know which moves are under way.
+With the larger first reply (below), the client's CPU for 10,000 items fell from 930 µs to 465-553.
+
 The table keeps 77 bits of two hashes, not names. A 64-bit fingerprint would drop an item from one in 1.5 million such answers;
 with 77 bits it is under one in ten billion. Whole names would not fit in 16 bytes.
 
@@ -46,6 +60,19 @@ with 77 bits it is under one in ten billion. Whole names would not fit in 16 byt
 
 Four pages of 256 KiB are in flight, each for its own span, since a span's next page starts where its last one ended. In one series,
 pages of 128 KiB gave 1.7 to 1.8 million items a second, 256 KiB 2.3 to 2.7 and 1 MiB 2.3 to 2.4.
+
+A request that expects to be the only one asks for four pages' worth. We expected that to save the servers a third, since paging cut
+10,000 items into about eight requests. It saved them nothing: their cost follows the bytes, and a reply of 1 MiB no longer fits the
+processor's second cache. It stays for the client, and for the round trips. One cluster on a busy machine, the sizes in turn, medians
+of ten windows, in µs for a mean of 10,000 items without values:
+
+| First reply | Servers | Client |
+|---|---|---|
+| 256 KiB | 508 | 620 |
+| 512 KiB | 488 | 521 |
+| 1 MiB | 502 | 470 |
+
+A server that is behind cuts it back to one page, so that refusing a large answer costs what it did.
 
 Small queries on the *same* client as a stream at full speed went from a p99 of 2.5 and 4.5 ms to 5.6 and 6.2, and their median
 tripled, because the thread is saturated. From another process they went from 10.0 and 10.9 ms to 13.6 and 10.5.

@@ -91,7 +91,7 @@ final class SeenNames {
 
     /** Keeps the same id in two layers apart. */
     private Hashes hashesOf(String layer) {
-        long own = seed + 2 * byLayer.size() * ODD;
+        long own = seed + 2L * byLayer.size() * ODD;
         return byLayer.computeIfAbsent(layer, key -> new Hashes(new IdHash(own), new IdHash(own + ODD)));
     }
 

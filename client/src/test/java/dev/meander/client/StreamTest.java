@@ -43,6 +43,17 @@ class StreamTest {
     }
 
     @Test
+    void onlyTheFirstReplyMayBeLargerThanAPage() {
+        assertThat(drain(cluster.client(options -> options.withPageBytes(1000)).stream(ALL), Answer::size))
+                .isEqualTo(ITEMS);
+
+        assertThat(cluster.received(QUERY))
+                .extracting(message -> message.getQuery().getPageBytes())
+                .containsOnly(4000, 1000)
+                .containsOnlyOnce(4000);
+    }
+
+    @Test
     void aStreamReadPastTheRetentionFailsRatherThanEnd() {
         Pages<Answer> pages = client.stream(ALL);
         cluster.loop.runFor(31_000 * MS);

@@ -5,10 +5,12 @@ package dev.meander.index;
  * little spare room, and yet writes leave the collector almost nothing new to copy and promote.
  */
 final class SpareArrays {
-    private static final int STEP = 256;
+    /** About three usual rows. Half of it saves 3 or 4 bytes an item, but moves a growing block at most inserts. */
+    private static final int STEP = 512;
+
     private static final int SIZES = Block.MAX_BYTES / STEP;
     /** Of each size, which is 17 MB in all if every size is in use. */
-    private static final int KEPT = 32;
+    private static final int KEPT = 64;
 
     private static final ThreadLocal<SpareArrays> OWN = ThreadLocal.withInitial(SpareArrays::new);
 
@@ -45,6 +47,6 @@ final class SpareArrays {
 
     /** Lets a block lose a row or two and gain them again without moving. */
     static boolean isTooLarge(byte[] array, int used) {
-        return array.length - used >= 2 * STEP;
+        return array.length - used >= STEP + STEP / 2;
     }
 }

@@ -66,7 +66,7 @@ class GroundIndexTest {
         Ranges ranges = new Ranges();
         items.forEach(ranges::put);
         GroundIndex index = ranges.at(Key.FIRST);
-        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(42);
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(46);
         index.quantiles(10).forEach(ranges::split);
         assertThat(ranges.byStart.values())
                 .hasSize(10)
