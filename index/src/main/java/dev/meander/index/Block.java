@@ -241,12 +241,12 @@ final class Block extends Node {
 
     @Override
     long bytes() {
-        return idBytes(end) + valueBytes(end);
+        return (long) idBytes(end) + valueBytes(end);
     }
 
     @Override
     long memoryBytes() {
-        return OBJECT_BYTES + ARRAY_HEADER_BYTES + data.length;
+        return OBJECT_BYTES + ARRAY_HEADER_BYTES + (long) data.length;
     }
 
     @Override
