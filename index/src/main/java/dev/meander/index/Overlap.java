@@ -33,9 +33,11 @@ final class Overlap {
 
     private static boolean anyHash(Node node, LongPredicate test) {
         for (int i = 0; i < node.size; i++) {
-            if (node instanceof Branch branch
-                    ? anyHash(branch.children[i], test)
-                    : test.test(((Block) node).idHash(i))) {
+            boolean found = switch (node) {
+                case Branch branch -> anyHash(branch.children[i], test);
+                case Block block -> test.test(block.idHash(i));
+            };
+            if (found) {
                 return true;
             }
         }
