@@ -25,7 +25,8 @@ p99) were:
   complete", which a new leader cannot know without a second list. Instead the leader first stops granting, and logs the
   drop only when the last grant has run out. The descriptor's list is then always a superset of the holders.
 - **A follower's ask needs no confirmation round.** It carries the follower's term, and leader plus asker are a majority
-  of three. Only the leader's own lease and a learner's need a round, which rides on the heartbeat.
+  of three. Only the leader's own lease and a learner's need a round, which rides on the heartbeat. In a steady range
+  echoes have since replaced both asks and rounds ([pledges.md](pledges.md)).
 - **The lease term is in the descriptor.** As a per-server setting, a new leader with a shorter term than the old one
   would wait too little: a wrong answer from a configuration slip.
 - **The ticket hides the time of asking**, XORed with a random salt, so a grant meant for an earlier process decodes to

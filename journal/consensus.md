@@ -36,15 +36,16 @@ state machine is not where a write's time goes.
   rolling back on truncation, and letting a removed voter campaign until its removal is known to be committed.
 - **A heartbeat names the entry that it follows**, like an empty append, and its reply says how much is synced. So one exchange
   finds a lost append, repeats a lost acknowledgement and ends a probe, and nothing needs a retransmission timer. That reply
-  never waits for the disk, so a slow disk costs no leadership.
-- **A commit notice draws no reply.** Readers must apply before a write is acknowledged, so commits are sent at once. A follower
+  never waits for the disk, so a slow disk costs no election.
+- **A commit notice draws no reply.** Readers must apply before a write is acknowledged, so commits are sent at once, unless the follower can tell by itself ([packets.md](packets.md)). A follower
   remembers a commit index that is ahead of its log, so one notice is enough.
 - **Outstanding writes are lowered when the log is cut**, instead of being tagged with a term. A late sync then vouches for exactly
   the entries that survive.
 - **Replay treats a logged change as an append.** A checkpoint may be newer than the changes read after it, and may come from a
   snapshot that abandoned their history. A change counts only if it joins on by index and term.
 - **Candidates ask again each tick.** Otherwise a voter whose loyalty ends one tick later costs a whole time-out. Ten ticks leave
-  only six distinct time-outs, so of two pre-candidates that meet, the lesser waits two ticks, once.
+  only six distinct time-outs, so of two pre-candidates that meet, the lesser waits two ticks, once. After a split vote the
+  greater tries again within three.
 - **Leases rest on confirmed rounds, not on loyalty.** A late order to campaign can elect a leader at any time, but the old one
   then confirms nothing. Giving up a transfer also starts a new round, which makes the target ignore the order.
 

@@ -30,6 +30,6 @@ A round costs a sync and a system call for each peer, however little it carries.
 | Neither change | 117 | 3.8 | 3.6 / 30 |
 | Both, with rounds 1 ms apart | 109, a fifth of it still the compiler | 3.9 | 9.5 / 63 |
 
-We expected 1 ms to add about 4 ms to a write; it added 6. The default is 500 µs, a compromise that was not measured
-against its neighbours. The second run also had a faster index and a shorter warm-up, so the gain of neither change is
+We expected 1 ms to add about 4 ms to a write; it added 6. The default became 500 µs, a compromise that was not measured
+against its neighbours; it now follows the round trip ([packets.md](packets.md)). The second run also had a faster index and a shorter warm-up, so the gain of neither change is
 known alone.

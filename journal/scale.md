@@ -50,8 +50,8 @@ home's limit.
 
 With 561 replicas an idle server used 5.3% of a core, nearly all of it cache misses in one heartbeat per range per tick.
 Letting idle ranges skip ticks while their servers hear each other gave 3.2%. Shortening the lease from 1.6 to 1.2 s, for
-quicker failover, then raised it to 4.1%, since renewals are what is left. All three were taken on a busy machine. Getting
-under 2% needs one lease for all the idle ranges of a pair of servers.
+quicker failover, then raised it to 4.1%, since renewals are what is left. All three were taken on a busy machine. One renewal
+for all the ranges of a pair of servers brought it under 2% ([pledges.md](pledges.md)).
 
 ## Real power loss
 
