@@ -36,11 +36,11 @@ notes, and each server decoded every note of the crowd in the window before it l
 the wait, so the queue fed itself. After the first fix notes were still 28% of a hot loop's samples, and after the second 10%.
 The last three rows differ by less than single runs may. The 46 machines have not been run again.
 
-What remains falls mostly in the four seconds around the first moves. New pieces are pinned for 2 s, and hot ones split
-again before they move, so pieces now start at a third of the limit. That brought the first move from 6 s after the first
-split to 4 s. We did not build limits relative to a server's saturation.
+What remains falls mostly in the four seconds around the first moves. Hot pieces split again before they moved, so
+pieces now start at a third of the limit. That brought the first move from 6 s after the first split to 4 s.
+[saturated-surge.md](saturated-surge.md) has what came next.
 
-## Figures
+## Figures of the first version
 
 12 servers on 16 cores and 5 clients on 6 more, of a 32-core machine that had other work. 4 million items. A ramp
 held p99 near 5 ms up to 92,000 operations a second and then collapsed, perhaps in the clients, so half capacity is taken as
@@ -69,10 +69,7 @@ No checked answer was wrong.
 - In the two runs with a tail, ranges went 75, 81, 75 and 78, 82, 76. The extra ones were gone about 23 s after the crowd left.
 - 14c8425 narrowed the surge band from 35% to 20%. In the cell that raised the servers a search touches from 1.03 to 1.05-1.10.
 - "Busiest" is the planner's estimate, which leaves out fixed costs.
-- **Open: a merge under a returning crowd.** Both runs with failures began within seconds of the last one, and the failures
-  began within about 2 s of its leftover pieces merging under the new crowd. So did the 43 ms second. Pieces count as cold below 0.3 of
-  the limit, and a merged range is read from disk again while its searches wait. That is the likely cause, not a proven one.
-  The next thing to try is no merge while a neighbour's load is rising.
+- The failures came from merges under the returning crowd: see [unhindered-searches.md](unhindered-searches.md).
 - With the crowd arriving at once, an earlier version's first split came within a second of the range passing its limit.
   `StadiumScenarioTest` holds that to 5 s.
 - At a machine load of 35-60, calm p99 swung between 3 and 56 ms, and two of six runs had failed queries (14,739 and
