@@ -128,7 +128,7 @@ class GroundIndexTest {
     }
 
     private static long collidingHash(byte[] ids, int from, int to) {
-        return (ids[to - 1] + to - from) % 3;
+        return (ids[to - 1] + to - from) % 3L;
     }
 
     private static Probe colliding(Item item) {
