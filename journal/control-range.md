@@ -1,4 +1,4 @@
-# The control range replicates only the roster
+# The control range replicates only the roster and the expected import
 
 ## The problem
 
@@ -16,6 +16,19 @@ splits, moves and elections through one Raft log, and still be behind the ranges
   have nobody pulling from them; the ring closes that gap.
 - **Orders name the generation that they were planned for.** Otherwise a repeated "remove one" removes two.
 - **Planning runs in slices on the loop**, by estimated cost and not by a clock, so the simulator stays deterministic.
+  So do the listing of ranges, `status` and the sending of orders.
+- **The expected import is logged**, as its sorted sample: 1.6 MB at most, and gone when the import ends. It first lived in
+  the leader's memory, and a run on 148 machines lost it with the leader. Having the client send it again was set aside:
+  the client stops asking once it loads, and the empty ranges must not merge for the whole import.
+- **Reports slow down with size**, to 500 a second in all. A saturated small machine pays by the packet, and 1,000 servers
+  sent 2,000 reports a second, where 950 operations kept one such machine 80% busy. A surge needs prompt reports, so a server with
+  over twice the mean work keeps the half-second pace. The bar is relative because an absolute one is passed by every server
+  at once when an import or the day's peak begins. The price is that `down` shows after 6 s at 1,000 servers; failover does not
+  wait for it.
+- **From 128 servers, the control range has its three servers to itself.** That costs 2.3% of the capacity at 128 and 0.3% at
+  1,000. Sparing only the leader would move data at every election. It also takes the first ranges of a layout off the founder.
+- **Newcomers are told when to ask again**, 3 ms apart. With all the rest in place, a thousand that joined within one second
+  still cost 0.56 of a core in it; paced, 0.44.
 
 ## Membership traps
 
@@ -29,24 +42,8 @@ splits, moves and elections through one Raft log, and still be behind the ranges
 
 ## Cost
 
-`sim/simulate scale`, on one shared machine at a load of 40-60. The figure is the processor time of the server that
-leads the control range, for all its work, per simulated second: mean, and worst second.
+[simulated-scale.md](simulated-scale.md) has the figures. One quadratic cost was found by reading: a newcomer knew only the
+control range's servers, so all newcomers pulled whole maps from those three. Since 456aa1c it is introduced to 30 at random.
 
-| Phase | 300 servers, 6,011 ranges (7552fd3) | 1,000 servers, 3,396 ranges (0b60a00) |
-|---|---|---|
-| All join | 0.24, 0.56 | 0.26, **0.84** |
-| Layout | 0.23, 0.48 | 0.30, **0.53** |
-| Idle | 0.09, 0.11 | 0.10, 0.14 |
-| All restart | 0.15, 0.27 | 0.15, 0.23 |
-| A third die | not run | 0.09, 0.26 |
-
-Means are under half a core; the worst seconds of a cold start are not. They include a cold JVM, and the founder's
-own work on 1,000 homes. One quadratic cost was found by reading: a newcomer knew only the control range's servers,
-so all newcomers pulled whole maps from those three. Since 456aa1c it is introduced to 30 at random.
-
-1,000 servers with 30,000 ranges were not simulated together: each server holds the whole map, and with 6,000 ranges
-already took 5-9 MB of one shared heap.
-On the model, a settled round over 38,000 ranges takes 90-120 ms. Its slices aim at 1.5 ms, and the longest took 9 ms
-in most runs and 30 ms in one. Listing the ranges at the start of a round, and `status`, are not sliced.
-
-The leader has up to two links a server, one for reports and one for orders. Other servers do not.
+Not sliced: taking in a layout's sample of 200,000 keys, and encoding a status with its ranges. The longest task during a
+layout took 33 ms.

@@ -8,36 +8,40 @@ answers queries.
 
 ## The three placements, on the same traffic
 
-`./meander bench placement` at 3fb637f: 2 billion items in about 38,000 ranges, any replica answers, 5,000 searches a
-radius. Servers touched are mean / p99. Fullest and busiest are against the mean server. The baselines are cut afresh
-with full knowledge; staggered is what the shipped planner reaches.
+`./meander bench placement --world W --servers N --seed S` at 76b9500: 2 billion items in about 38,000 ranges, any replica
+answers, 5,000 searches a radius. The weights were tuned on seeds 1 to 5; these are seeds 101 to 103, and 101 to 110 for 30 cities
+on 400 servers, each run once. Every figure is the **worst** of its seeds. Servers touched are mean / p99. Fullest and busiest
+are against the mean server. The baselines are cut afresh with full knowledge; staggered is what the shipped planner reaches
+after an hour of steady traffic, and "new" is before that.
 
 | World, servers | Placement | 1 km | 20 km | Fullest | Busiest | Copied for 10% more servers |
 |---|---|---|---|---|---|---|
-| 600 cities, 400 | scattered | 5.33 / 20 | 53.6 / 122 | 1.01 | 1.33 | |
-| | contiguous | 1.09 / 2 | 1.71 / 4 | 1.01 | 1.78 | |
-| | staggered | 1.00 / 1 | 1.43 / 4 | 1.08 | 1.51 | 13.6% |
-| 600 cities, 1,000 | scattered | 5.61 / 22 | 71.5 / 183 | 1.01 | 1.60 | |
-| | contiguous | 1.19 / 2 | 2.64 / 6 | 1.01 | 2.07 | |
-| | staggered | 1.03 / 2 | 2.53 / 8 | 1.09 | 1.65 | 16.1% |
-| 30 cities, 400 | scattered | 34.2 / 125 | 157 / 217 | 1.01 | 1.43 | |
-| | contiguous | 1.92 / 5 | 10.0 / 28 | 1.01 | 1.91 | |
-| | staggered | 1.37 / 5 | 11.9 / 35 | 1.10 | 1.82 | 15.3% |
-| | staggered, grown from one range | 1.33 / 5 | 12.3 / 36 | 1.12 | 1.87 | 15.8% |
-| The same, seed 2 | contiguous | 1.96 / 6 | 9.8 / 28 | 1.01 | 4.11 | |
-| | staggered | **1.62** / 7 | 12.2 / 37 | 1.11 | 1.97 | 15.6% |
-| The same, seed 3 | contiguous | 1.89 / 5 | 9.8 / 28 | 1.01 | 4.20 | |
-| | staggered | **1.80** / 7 | 12.2 / 36 | 1.11 | 1.92 | 15.4% |
-| 30 cities, 1,000 | scattered | 44.4 / 198 | 337 / 544 | 1.01 | 1.65 | |
-| | contiguous | 2.74 / 9 | 22.9 / 68 | 1.01 | 3.25 | |
-| | staggered | **2.43** / 11 | 30.1 / 88 | 1.12 | 2.18 | **19.3%** |
+| 600 cities, 400 | scattered | 5.47 / 20 | 53.2 / 131 | 1.01 | 1.45 | |
+| | contiguous | 1.09 / 2 | 1.73 / 4 | 1.01 | 1.49 | |
+| | staggered, new | 1.00 / 1 | 1.43 / 4 | 1.13 | 1.42 | |
+| | staggered | 1.00 / 1 | 1.42 / 4 | 1.13 | 1.42 | 12.1% |
+| 600 cities, 1,000 | scattered | 5.81 / 23 | 71.5 / 205 | 1.01 | 1.65 | |
+| | contiguous | 1.19 / 3 | 2.65 / 7 | 1.01 | 2.14 | |
+| | staggered, new | 1.06 / **3** | 2.46 / 8 | 1.15 | 1.69 | |
+| | staggered | 1.01 / 1 | 2.45 / 7 | 1.15 | 1.87 | 14.0% |
+| 30 cities, 400 | scattered | 36.3 / 128 | 159 / 224 | 1.01 | 1.53 | |
+| | contiguous | 2.00 / 6 | 10.6 / 28 | 1.01 | 4.68 | |
+| | staggered, new | **2.17** / 20 | 15.6 / 51 | 1.17 | 1.85 | |
+| | staggered | **1.56** / 6 | 13.5 / 40 | 1.17 | 1.89 | 13.5% |
+| 30 cities, 1,000 | scattered | 46.3 / 196 | 342 / 574 | 1.01 | 1.85 | |
+| | contiguous | 2.78 / 9 | 23.5 / 68 | 1.01 | 6.17 | |
+| | staggered, new | **2.90** / 21 | 31.9 / 92 | 1.16 | 1.90 | |
+| | staggered | **2.49** / 11 | 30.6 / 92 | 1.16 | 1.88 | 16.7% |
 
-The goal for 30 cities was a mean of 1.5 at 1 km. It is met on seed 1, which the weights were tuned on, and **missed on
-seeds 2 and 3**. Those have a hot spot that makes a contiguous server four times as busy as the mean; the planner
-spreads it until the busiest is under two, and searches there widen. It is also missed on 1,000 servers, whose
-territories are less than half the size. Contiguous is better for 20 km in dense cities, because it ignores work.
+The goal for 30 cities is a mean of 1.5 at 1 km. On 400 servers eight seeds give 1.34 to 1.40 and **two miss it, with 1.52 and
+1.56**; the ten average 1.41. The earlier score gave 2.07 and 2.14 on those two, and 1.68 where this one gives 1.40. While the
+traffic is new the ten average 1.61. On 1,000 servers the goal is out of reach: a downtown circle holds more items than a server.
+Contiguous is better for 20 km in dense cities, because it ignores work.
 
-Live, on one machine: 30 servers, 20 million items in 30 cities, hedges included.
+Added servers take patches from all around, which widens searches: on 1,100 servers the p99 for 20 km in 600 cities is 9 or 10.
+
+Live, on one machine, with the earlier score: 30 servers, 20 million items in 30 cities, hedges included. The model of that
+cluster gives about the same reach with both scores, and a fullest server of 1.10 for 1.07.
 
 | | 1 km | 20 km | Fullest | Copied |
 |---|---|---|---|---|
@@ -57,25 +61,50 @@ error, and none of the 3,963 checked was wrong.
   searches reach. No search has to be reported, and it works for ranges that are still empty.
 - **A link's cost depends only on how many servers its two ends share.** That gives staggering with no notion of a
   zone's slot, so uneven zones, two zones and none need no code of their own.
-- **Empty ranges start from a chain along the curve**, which the balancer then bends. Growing from one range ends up as
-  good and copies 9% of the data on the way, against 2%.
+- **Empty ranges start from a chain along the curve**, which the balancer then bends. With the earlier score, growing
+  from one range ended up as good and copied 9% of the data on the way, against 2%.
 - **Leadership passes along paths.** With three homes a server, a server that leads too many often has only busy neighbours.
 
-## Tuning, on 30 cities and 400 servers, seed 1
+## Hot for good is not a surge
 
-| Weights at 250 m, 900 m, 3 km, 12 km | Other change | 1 km | 20 km | Fullest | Copied |
-|---|---|---|---|---|---|
-| 0.6, 0.8, 0.25, 0.1 | | 1.48 | 12.4 | 1.09 | 13.7% |
-| the same | least gain 0.001 for 0.004 | 1.41 | 12.6 | 1.10 | 14.0% |
-| 1.2, 2.4, 0.4, 0.1 | | 1.36 | 11.6 | 1.14 | 14.3% |
-| the same | steeper staggering, least gain 0.002 | 1.39 | 12.4 | 1.14 | 14.8% |
-| the same | size weight 15 for 10 (shipped) | 1.37 | 11.9 | 1.10 | 15.3% |
+Seeds 2 and 3 missed the goal by far. With no traffic at all, seed 3 gave 1.35, so the geometry was sound. But a popular
+neighbourhood counted as a surge for ever, and a surge is spread until no server has a fifth of a mean server's work above
+its share of it. Every search there then asked all of those servers.
+
+On 30 cities, 400 servers and seed 3; the steps add up:
+
+| Change | 1 km | Busiest | Fullest |
+|---|---|---|---|
+| None (64fc375) | 1.92 | 1.70 | 1.10 |
+| Nothing is a surge | 1.57 | 2.37 | 1.11 |
+| Links follow searches seen by 90%, not 50% | 1.53 | 2.45 | 1.11 |
+| Work costs nothing up to a wall | 1.53 | 1.93 | 1.13 |
+| Size weighs 3 for 15, up to a wall | 1.50 | 1.96 | 1.16 |
+| The inner ring at 500 m for 250, and heaviest | 1.47 | 1.96 | 1.16 |
+| Shipped: size 5, the slope for work kept, links twice as heavy, spread first and gathered later | 1.47 | 1.88 | 1.16 |
+
+No better: prices and least gain cut to a quarter (1.52, and twice the copying), flatter or steeper staggering (1.55, 1.59),
+and a ring at 1.6 km to stand for the circle's diameter (1.53).
+
+- **Walls, not slopes.** A slope pays in reach to bring many servers from 1.6 to 1.4, and still lets the worst one reach 2.4.
+  The price is balance where it hardly buys anything: with 600 cities on 1,000 servers the busiest went from 1.65 to 1.87 and the
+  fullest from 1.09 to 1.15.
+- **The lighter size weight is also what cut the copying**, from 19.3% to 16.7% at worst. New servers stop filling sooner; on
+  the tuning seed the emptiest held 0.75 of the mean.
+- **Time tells the two apart.** A habit is the traffic passed through two averages of 15 minutes, so a stadium's first five
+  minutes count for a twentieth. The one-minute average would have gathered a stadium again during the event. Only searches
+  count: spreading divides writes cleanly, but multiplies the requests of a search.
+- The model goes through both stages, since a real cluster must gather what it has first spread. That copies 1 to 4% of the data
+  with 30 cities. Habits live in the control leader's memory, so a new leader pays it twice more.
+
+What is left, for seed 3 at 1.54: the densest 11% of searches touch 3.4 servers, and 3.2 with no traffic; the 12% in hot
+neighbourhoods downtown touch 2.2, since no one server may carry them. Going lower means a server over twice as busy as the
+mean, which in the model is its whole capacity.
 
 ## What went wrong
 
 - The leader sends every copy and is removed last, so one founder sent a whole layout, 75 ranges a round. A swamped
   leader now hands over first. With twice the allowance for empty ranges, the moves ended after 50 rounds in place of 110.
 - Half of a round went to chasing pointers between ranges. Links and holders are now flat arrays.
-- Seed 2 was 1.68 while a permanently popular neighbourhood was treated as a passing surge. Counting its searches in
-  full after a few minutes gave only 1.62: the spreading itself is the cost.
+- The first weights were tuned on one seed, which happened to have no hot spot downtown: 1.37 there, and up to 2.14 elsewhere.
 - [stadium.md](stadium.md) has the oscillations.

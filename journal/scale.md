@@ -26,8 +26,8 @@ cut the ground into about 1,000 pieces while it was still on its first three ser
 at once. Ranges there kept losing their leaders, and so did the control range, which dropped the plan. At 46 servers the
 same code had worked. Now the first cut makes about two pieces a server, 60 move at a time, and the wait grows with the
 cluster. With that, and elections of 0.8 s in place of 0.5, 154 servers were laid out in about a minute (1,457 ranges, 2,548
-moves), and took 77 million items with 2 more moves, no split, and the fullest server at 1.12 times the mean. The plan
-still lives only in the control leader's memory.
+moves), and took 77 million items with 2 more moves, no split, and the fullest server at 1.12 times the mean. The layout
+has since become a tree, and its plan is logged ([simulated-scale.md](simulated-scale.md)).
 
 ## The stadium, on servers that are already full: not solved
 

@@ -1,38 +1,64 @@
 # A thousand servers in the simulator
 
-`sim/simulate scale 1000 19000 10000` on 5bb2b84, with a 36 GB heap, on one thread of a shared AMD EPYC. It takes half
-an hour. With its homes the cluster has 20,001 ranges. Seconds are simulated. CPU is real: all the work of whichever
-server leads the control range, with the encoding of its messages but no system calls or collection.
+`sim/simulate scale 1000 19000 10000`, on one thread of a shared AMD EPYC, takes 20 minutes and a 10 GB heap
+(`SIMULATOR_OPTS='-Xmx10g -Xmn1500m -XX:+UseCompactObjectHeaders'`). With its homes the cluster has 20,000 ranges. Seconds are
+simulated. CPU is real: all the work of whichever server leads the control range, with the encoding of its messages but no
+system calls or collection.
 
-| Phase | Seconds | Messages a second, mean / most | Links, mean / most | Control leader's cores, mean / worst second | MB a server |
-|---|---|---|---|---|---|
-| All join (1,002 ranges) | 12 | 57 / 4,220 | 29 / 1,747 | 0.38 / 1.64 | 1.4 |
-| All restart, until serving | 2 | 179 / 3,715 | 29 / 1,148 | 0.58 / 0.61 | 17.7 |
-| After the restart | 10 | 101 / 2,133 | 30 / 1,337 | 0.29 / 0.36 | 17.8 |
-| 76,000 puts | 2 | 291 / 2,296 | 174 / 1,393 | 0.26 / 0.35 | 16.8 |
-| After them | 10 | 97 / 2,150 | 174 / 1,393 | 0.19 / 0.24 | 16.7 |
-| 10,000 clients start | 5 | 127 / 2,138 | 174 / 1,393 | 0.28 / 0.31 | 16.7 |
-| One zone of three loses power | 20 | 86 / 1,631 | 176 / 1,574 | 0.33 / 0.56 | |
+Before is f69473f. After is 64fc375 with the changes to Raft that followed it, and for the join 76b9500. One run each.
+
+| Phase | Leader's cores, mean / worst second: before | After | Longest task in ms, before / after | Most messages a second sent by one server, before / after |
+|---|---|---|---|---|
+| All join | 0.17 / 0.39 | 0.10 / 0.44 | 37 / 54 | 3,703 / 956 |
+| All restart, until serving | 0.25 / 0.32 | 0.16 / 0.30 | 29 / 5 | 2,924 / 1,613 |
+| The 10 s after | 0.18 / 0.26 | 0.15 / 0.25 | 14 / 13 | 2,167 / 609 |
+| 76,000 puts | 0.15 / 0.18 | 0.14 / 0.14 | 12 / 4 | 2,328 / 523 |
+| The 10 s after | 0.12 / 0.15 | 0.10 / 0.14 | 13 / 4 | 2,095 / 504 |
+| 10,000 clients start | out of heap | 0.11 / 0.12 | - / 4 | - / 877 |
+| One zone of three loses power | out of heap | 0.17 / 0.36 | - / 7 | - / 658 |
 
 All 76,000 puts were saved, and 40 searches, half of them with the zone down, were right. The zone's replicas are not
-replaced in those 20 s.
+replaced in those 20 s. The join runs in a cold JVM, which we take to be the cause of its longest task.
 
-At 60 servers with as many ranges each, a server sends 86 messages a second and has 23 links after the restart. So the
-mean server's cost is flat. What grows:
+An earlier run of the old code, on the same machine under heavy load and with a private copy of every descriptor in each map,
+gave 0.58 cores for the restart and 1.64 for the worst second of the join. **So the aim of half a core was met mostly by measuring
+better.** What the changes bought is a quarter of the messages, which this count of CPU leaves nearly free and a real machine does
+not, shorter tasks, and a leader that answers no queries. [control-range.md](control-range.md) has the reasons.
 
-- The busiest server's messages and links grow with the number of servers, since all report to the control leader.
-- Every server holds the whole map, about 750 bytes a range, and hears each change from three peers.
-- A home's leader opens a link to each ground leader that it writes to, and keeps it. Under long uniform load that is
-  one link each way between every pair of servers.
+To fit the heap, servers share the descriptors that gossip brings them; a server that is being timed decodes its own. A real
+server needs about 750 bytes a range, where this run shows 290.
 
-The aim of half a core is met on average but for the restart of all, and missed in the worst second of that, of the join
-and of the zone's loss. In the join the leader was also a seed and the source of every first replica, in a cold JVM; the
-controller's own code was a small part of the profile. Clients start a hundred at a time, since each holds the whole
-map; what they cost the seed servers was not measured.
+What still grows with the cluster:
 
-## What failed
+- The control range's servers have a link to every server.
+- Every server holds the whole map, and hears each change from three peers.
+- A home's leader has a link to each ground leader that it writes to.
 
-The first version had the planner lay out 20,000 ranges from one. Every step of every range then reaches a thousand
-maps, which took over half an hour, with the leader at 0.39 of a core. The scenario waited for the cluster to settle
-before it imported; the layout expired first, and its empty ranges were merged back. So the ground is now written
-straight onto the disks, and a layout of this size, followed by its import, is untested.
+Clients start a hundred at a time, since each holds the whole map; what they cost the seed servers was not measured.
+
+## Laying out an import
+
+`sim/simulate layout SERVERS 200000000` announces 200 million items in 30 towns, and ends when placement has settled. No items
+follow, and simulated servers are never short of CPU, so the times are a lower bound.
+
+The old planner cut the ground into two pieces a server where it lay, and moved each three times from the same three servers.
+Homes went the same way when servers joined. Now a range is cut 16 ways, and a piece is cut again only once it has reached its
+place on the chain. The last cuts fall on the chain's borders, so most of their pieces move once or not at all.
+
+| 1,000 servers | Seconds | Moves | Most replicas on one server | Fullest, by the sample | Leader's cores |
+|---|---|---|---|---|---|
+| Cut, then move (f69473f) | 70 | 6,721 | 1,549 | 1.15 | 0.19 / 0.33 |
+| As a tree (64fc375) | 47 | 4,780 | 22 | 1.14 | 0.12 / 0.20 |
+| With quicker moves and the new score (76b9500) | 37 | 5,448 | 19 | 1.18 | 0.15 / 0.21 |
+
+At 400 servers, between the last two, it took 16 s and 3,508 moves. The tree itself took 4 s of that; the rest is the balancer
+bending borders, and then giving every server a turn to object.
+
+Two traps were found by reading:
+
+- The chain was laid only if every server was up, which is seldom true of a thousand. A silent server's stretch now goes to
+  the next one.
+- Losing one server of a thousand left one home too many, so all homes were halved twice over to even out their leaders. A
+  surplus of under 3% is now left alone.
+
+A layout of this size followed by its import is untested.
