@@ -196,7 +196,7 @@ final class HomePage {
     }
 
     private int firstSlot(long key) {
-        return (int) ((key & 0xFFFFFFFFL) * slots.length >>> Integer.SIZE);
+        return (int) (((key & 0xFFFFFFFFL) * slots.length) >>> Integer.SIZE);
     }
 
     private int nextSlot(int i) {
