@@ -40,3 +40,6 @@ is sent, so the second kind has over half of its writes refused, where they used
 - The first version let a client's retries queue behind their own stuck changes without a limit, and they filled the room set aside.
 - It also called a range unavailable if it had not been heard from lately, which is true of every new part of a split. Batches
   wait out `overloaded` but fail on `unavailable`, and a load of 100,000 items onto one coordinate did.
+- The longest wait was 3 s at first. In `sim/simulate surge 1 36 5000 300 5`, losing two servers and then a zone failed 1,048 writes.
+  Tracing the slow steps showed ordered hand-overs restarting the wait for a dead reader's lease, and homes spending 400 ms at a
+  time on asking the dead server. With both cured and a wait of 4 s, none failed, and p99 in the worst second fell from 6.5 to 3.0 s.

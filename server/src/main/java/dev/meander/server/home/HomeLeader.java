@@ -282,9 +282,18 @@ final class HomeLeader {
                 } else if (failure == null) {
                     then.run();
                 } else {
-                    finish(failed(failure));
+                    // Not at once, or a long queue for this name would be refused by recursion.
+                    replicas.beforeFlush(() -> refuse(failure));
                 }
             });
+        }
+
+        void refuse(Failure failure) {
+            if (isCurrent()) {
+                finish(failed(failure));
+            } else {
+                end();
+            }
         }
 
         void log() {
