@@ -32,7 +32,7 @@ What still grows with the cluster:
 
 - The control range's servers have a link to every server.
 - Every server holds the whole map, and hears each change from three peers.
-- A home's leader has a link to each ground leader that it writes to.
+- A home's leader has a link to each ground leader that it writes to, until that has been idle for a minute or two.
 
 Clients start a hundred at a time, since each holds the whole map; what they cost the seed servers was not measured.
 

@@ -63,6 +63,9 @@ that time's changes to the index, the homes and Raft.
 So the tail is shorter but misses its target, and a move is no cheaper. A write takes about ten turns of three loops that are each
 mostly busy, and any pause comes on top of that.
 
+With 4,000 moves in flight (`bench peers`, best round, one run each) a move cost 43 µs before and 44 to 51 after. The rounds of one
+run differ by more than that, and the compiler is still at work in the early ones.
+
 ## Inserts
 
 Applying an insert to ground that is out of the cache took 2.8 µs. Walking down to the blocks of 16 steps together (`Descent`) made it
