@@ -19,8 +19,26 @@ Three ways, on the same answer of 100 items with 128-byte values (24 KB of JSON)
 We kept the last, for items only; all other JSON is the generator's. It checks UTF-8 and escapes in one pass, eight bytes at a time.
 We expected a wider gap. In the gateway's profile the kernel's socket calls take 41%, doubles 16% and strings 6%.
 
+Doubles grew to 27% of the gateway's time on answers without values. `Doubles` prints those from 0.001 to 10 million by itself, in 23 ns against the
+library's 36; we had expected a third of the library's time. It matched `Double.toString` on 120 million numbers. Its first version began at 1, and
+left London's longitudes on the slow path.
+
 Distances are printed in full. Rounding them would be cheaper, but two items could then look tied and out of order, and an item on
 the rim could look outside it.
+
+## Against Redis
+
+`bench peers --peers redis --items 1000000 --trials 'circle-100(-single)?'`, CPU in µs for 100 results. HTTP is never pipelined: the gateway
+serves a connection's requests one at a time, and few HTTP clients can pipeline. Redis is timed both ways.
+
+| Servers and gateway on | HTTP, gateway + servers | Redis, not pipelined | Redis, pipelined |
+|---|---|---|---|
+| 3 cores, so one gateway thread; load on 1 core; one run, rounds of 3 s | 203, 83, 73, **65** | 104 | 93 |
+| A quiet machine, at 6b89623; best rounds of three runs | **123-145** | 116-128 | not recorded here |
+
+The target is met in the first and missed in the second. Two causes are likely, and we have not separated them. The gateway's compiler needs some 10 s of
+load, as the first row shows. And with more cores there are more gateway threads, each of which sleeps between requests and shares fewer system calls.
+Once it is warm, sockets are about 40% of the gateway's time and encoding a third.
 
 ## What calls cost
 
@@ -60,8 +78,24 @@ What the timings changed:
 - 32 pipelines of 32 searches each were refused by the servers as overload. A thread now runs 64 pipelined searches at most, and
   the rest wait in their sockets.
 
-What remains: ZCARD reads every id, because only the client can tell that a moving item was counted twice. A count for each layer in
-each home would make it cheap. GEOADD is a read and a conditional write; a write that keeps the value would save the read.
+- ZCARD read every id, since only a client can tell that a moving item was counted twice: 207,000 µs for a million in a later run. An item has one
+  home wherever it is, so the homes now count, and the same call from Java takes 860 µs. A home makes its counts when first asked, and keeps them in memory only.
+- Sorting 100,000 rows cost the gateway twice as much as sending them. The client now sorts longs; 10,000 rows take it 0.6 ms.
+
+We did not build a write that keeps the value, for GEOADD. Pipelined, that costs 124 µs, of which the read is 16; the rest is the write, a move between
+ranges. A home holds no value, so such a move would need one more step between servers to fetch it, to save an eighth at best.
+
+The Java client's calls, in µs as client + servers, 128 in flight (4 of the large), on four cores of a busy machine:
+
+| Call | Small | Large |
+|---|---|---|
+| Search with values: 100; 10,000 | 15 + 21-29 | 1,600 + 1,700 |
+| Count | 7 + 14 | 460 + 520 |
+| Nearest | 16 + 44 | 1,400 + 6,000 |
+| Get; export, for each item | 10 + 22 | 1.0 + 2.3 |
+| Put; batches of 1,000, for each write | 5 + 155 | 4.5 + 85 |
+
+On the command line, a million items take 2 s as JSON, 2.5 s as text and 2.6 s as an export. The worst gap there was [start-up](launching.md).
 
 ## Slow callers
 

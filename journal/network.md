@@ -43,6 +43,14 @@ figure moved by up to 1.6x between runs.
 A wrong first choice: reading each link at most twice a pass, for fairness. That is right for requests. A caller that has
 fallen behind could then send faster than it read replies, so replies get sixteen reads.
 
+## What is left of a request's cost
+
+A pipelined query for 10 items costs a server about 8.5 µs. In its profile the search is 56%, system calls 18%, and protobuf with framing 12%. A
+hand-written codec could save a part of that last share, under 1 µs, and would be a second definition of the messages; we did not write one.
+
+A client at 18,000 operations a second of the peak mix took 45 µs for each. The load generator is 22% of that, the client's system calls 29%, and
+dropping repeats from large answers 9%; no other part reaches 7%. Near its limit it took 21 µs, because calls share their wake-ups.
+
 ## Fuzzing
 
 Jazzer ran 10.7 million inputs through the frame decoder and the message parser in 8 minutes, in a 256 MB heap, whole and

@@ -13,7 +13,7 @@ and every remedy (a hedge, a retry, steering away) adds load just when there is 
 - **Order of choice:** healthy, then fewest servers, then cost (delay, reads in flight, reported load, and a random factor of 1 to 2
   so that clients do not herd). A server already asked in this query wins ties, which keeps a paged answer on one server.
 - **Reads of one pass share a server,** up to 32, when several would do. Spread over three servers, a pipeline of 32 cost three writes,
-  three wake-ups and three replies' writes, which were 27% of a server's time on answers of 10 items. A client at a low rate has one
+  three wake-ups and three replies' writes, which were 27% of a server's time on answers of 10 items, and are now 18%. A client at a low rate has one
   read in a pass, and spreads as before.
 - **The hedge delay** is a running 98th percentile, one number nudged by each read. A hedged read is counted as late when its timer
   fires: counting only the winning replies would hide the tail, and counting a frozen server's backlog would swamp it.
