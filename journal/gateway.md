@@ -82,7 +82,7 @@ What the timings changed:
   home wherever it is, so the homes now count, and the same call from Java takes 860 µs. A home makes its counts when first asked, and keeps them in memory only.
 - Sorting 100,000 rows cost the gateway twice as much as sending them. The client now sorts longs; 10,000 rows take it 0.6 ms.
 
-We did not build a write that keeps the value, for GEOADD. Pipelined, that costs 124 µs, of which the read is 16; the rest is the write, a move between
+We did not build a write that keeps the value, for GEOADD. Pipelined, that costs 124 µs, and GEOPOS, which is its read alone, 16; the rest is the write, a move between
 ranges. A home holds no value, so such a move would need one more step between servers to fetch it, to save an eighth at best.
 
 The Java client's calls, in µs as client + servers, 128 in flight (4 of the large), on four cores of a busy machine:

@@ -43,9 +43,8 @@ class LayerCountTest {
     }
 
     private static long count(Stage stage, String layer) {
-        CompletableFuture<Long> count = CompletableFuture.supplyAsync(
-                        () -> stage.client.client.count(layer), stage.client.loop)
-                .thenCompose(call -> call);
+        CompletableFuture<Long> count = CompletableFuture.completedFuture(layer)
+                .thenComposeAsync(stage.client.client::count, stage.client.loop);
         stage.cluster.await("the count", 20, count::isDone);
         return count.join();
     }

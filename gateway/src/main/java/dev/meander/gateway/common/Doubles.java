@@ -33,19 +33,19 @@ final class Doubles {
         to[start] = '-';
         int at = start + (number < 0 ? 1 : 0);
         long whole = digits((long) size);
-        int leadingZeros = Long.numberOfTrailingZeros(whole | 1L << 56) / Byte.SIZE;
-        WORD.set(to, at, (whole | ZEROS) >>> Byte.SIZE * leadingZeros);
+        int leadingZeros = Long.numberOfTrailingZeros(whole | (1L << 56)) / Byte.SIZE;
+        WORD.set(to, at, (whole | ZEROS) >>> (Byte.SIZE * leadingZeros));
         at += Long.BYTES - leadingZeros;
         to[at++] = '.';
 
         int fractionBits = 52 - Math.getExponent(size);
         // 1233 / 4096 is the logarithm of 2.
-        int places = (fractionBits * 1233 >> 12) + 1;
+        int places = ((fractionBits * 1233) >> 12) + 1;
         long decimals = decimals(size, fractionBits, places);
         if (places <= 16) {
             return writeSixteen(decimals * TENS[16 - places], to, at);
         }
-        WORD.set(to, at, (digits(decimals / SIXTEEN_DIGITS) | ZEROS) >>> Byte.SIZE * (24 - places));
+        WORD.set(to, at, (digits(decimals / SIXTEEN_DIGITS) | ZEROS) >>> (Byte.SIZE * (24 - places)));
         int end = writeSixteen(decimals % SIXTEEN_DIGITS, to, at + places - 16);
         while (to[end - 1] == '0') {
             end--;
@@ -70,15 +70,15 @@ final class Doubles {
      */
     private static long decimals(double size, int fractionBits, int places) {
         long scale = TENS[places - 1];
-        long significand = Double.doubleToRawLongBits(size) & HIDDEN_BIT - 1 | HIDDEN_BIT;
+        long significand = (Double.doubleToRawLongBits(size) & (HIDDEN_BIT - 1)) | HIDDEN_BIT;
         // These three are in units of 2^-64.
-        long fraction = significand << Long.SIZE - fractionBits;
+        long fraction = significand << (Long.SIZE - fractionBits);
         long rest = fraction * scale;
-        long tolerance = scale << Long.SIZE - 1 - fractionBits;
+        long tolerance = scale << (Long.SIZE - 1 - fractionBits);
 
         long last = Math.unsignedMultiplyHigh(rest, 10);
         // Rounds half to even.
-        last += (rest * 10 - 1 + (last & 1) >>> 63) & (rest * 10 >>> 63);
+        last += ((rest * 10 - 1 + (last & 1)) & (rest * 10)) >>> 63;
         long below = rest >>> 1;
         long above = Long.MAX_VALUE - below;
         last = below < tolerance >>> 1 ? 0 : last;
@@ -88,11 +88,11 @@ final class Doubles {
 
     /** Eight digits as the values of eight bytes, the first lowest. Each step halves every group at once. */
     private static long digits(long number) {
-        long high = number * 109_951_163 >>> 40;
-        long fours = high | number - 10_000 * high << 32;
-        high = fours * 10_486 >>> 20 & 0x0000007F0000007FL;
-        long twos = high | fours - 100 * high << 16;
-        high = twos * 103 >>> 10 & 0x000F000F000F000FL;
-        return high | twos - 10 * high << 8;
+        long high = (number * 109_951_163) >>> 40;
+        long fours = high | ((number - 10_000 * high) << 32);
+        high = ((fours * 10_486) >>> 20) & 0x0000007F0000007FL;
+        long twos = high | ((fours - 100 * high) << 16);
+        high = ((twos * 103) >>> 10) & 0x000F000F000F000FL;
+        return high | ((twos - 10 * high) << 8);
     }
 }

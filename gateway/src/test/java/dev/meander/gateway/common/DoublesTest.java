@@ -19,7 +19,7 @@ class DoublesTest {
             double scale = Math.pow(10, random.nextInt(19));
             check(Math.ceil(any * scale) / scale);
             // With few bits, a double can lie halfway between two decimals.
-            check(Double.longBitsToDouble(Double.doubleToLongBits(any) & -1L << random.nextInt(53)));
+            check(Double.longBitsToDouble(Double.doubleToLongBits(any) & (-1L << random.nextInt(53))));
         }
         for (double edge : new double[] {1e-3, 0.01, 0.1, 0.5, 1, 10, 90, 180, 1e6, 1e7, Double.MIN_NORMAL, 1e300}) {
             check(edge);
