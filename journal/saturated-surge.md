@@ -49,6 +49,30 @@ packets cost more than the model's; the model alone does not show the need.
 | 496e348 | 13 | 4 | 4,046 ms, and rising | 2,788 |
 | eb09239 | 117 | 28 | 1,474 ms | 0 |
 
+That second run (`surge 1 400 32000 1500 30`: 10 GB, and about 25 s for each simulated second) went on to 32,000 writes and 1,500 searches a
+second at the cell, beside 380,000 operations elsewhere, and no call failed on the way. The stadium's query p99 was 220-244 ms in seconds 3-5, and 22 ms at the
+top; elsewhere it was 4-7 ms. The cell ended in 209 pieces on 288 servers, which is more than it needs, and three servers stayed at 100%. We did not find
+out which.
+
+## On real servers
+
+`bench/measure stadium` ran once on each of two commits, on a 32-core machine with 20 cores for the 12 servers, five clients and the usual collector. That
+machine was slower than the one on which 45,000 operations a second was half capacity: the servers used 9 cores. Times count from the
+start of the ramp, and include the status's lag of 1-2 s.
+
+| | Failed queries | First split, first move | Seconds over twice the settled p99 | Busiest / mean, settled |
+|---|---|---|---|---|
+| Cell, f69473f | **4,612** | 6 s, 8 s | 3, against a p99 raised by the collapse | 1.74 |
+| Cell, 66b03d0 | **33,041** | 3 s, 9 s | collapsed | 1.97 |
+| Point, f69473f | 0 | 7 s, 10 s | 1 of 35, settled 12.1 ms | 1.82 |
+| Point, 66b03d0 | 0 | 3 s, 6 s | 5 of 35, settled 5.6 ms | 1.84 |
+
+Both cells collapsed 26 s or more into the surge, when the layout had settled and the crowd's inserts had turned into moves. In the second the
+load itself ran up to 561 ms late (p99), so we suspect its five clients, which must merge notes into answers of 100,000 items. That is not
+proven. Six servers at 18,000 a second went through the same turn with no failure and no rise in p99. The experiment now has eight clients.
+
+Several of the slow seconds came with no split or move, and showed in all queries alike. The servers' collectors paused for up to 39-112 ms.
+
 ## What spreading cannot do
 
 Suppose that a fifth of 300,000 queries a second go to the cell. A quarter of those are circles of 100 m to 1 km, of about 1,800 items downtown, and
