@@ -51,6 +51,9 @@ invariant, then look for an order of events that breaks it. Each test below fail
 The stale read needs two separate losses around a restart, and no seed found it. After its fix, 1,200 seeds with more partitions,
 short elections, long leases and up to 15% of each batch's parts lost found nothing else.
 
+Of 2,000 seeds with nearly idle clients, which leave most leases standing, one failed. It met the documented limit on old disks:
+the fault counts on some sync in the 5 s after it copies a disk, there was none, and the only peer that saw a later one was cut off.
+
 Raft's own simulation had stopped requiring a read to cover what followers had committed, which is the very property that
 the grants relied on. It requires that again, of the index that grants now use.
 
