@@ -52,7 +52,8 @@ packets cost more than the model's; the model alone does not show the need.
 That second run (`surge 1 400 32000 1500 30`: 10 GB, and about 25 s for each simulated second) went on to 32,000 writes and 1,500 searches a
 second at the cell, beside 380,000 operations elsewhere, and no call failed on the way. The stadium's query p99 was 220-244 ms in seconds 3-5, and 22 ms at the
 top; elsewhere it was 4-7 ms. The cell ended in 209 pieces on 288 servers, which is more than it needs, and three servers stayed at 100%. We did not find
-out which.
+out which. A power loss on one of the cell's leaders held writes for 2.1 s and failed no call. We stopped the run 2 s after the control range's leader
+lost power, before the zone was cut off.
 
 ## On real servers
 
