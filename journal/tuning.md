@@ -25,7 +25,7 @@ are trimmed afterwards. A heap touched in advance is not the default, because a 
 Less inlining also lowered the peak mix at 20,000 a second from 122 to 109 µs an operation. Compiling every branch
 (`PerMethodTrapLimit=0`), so that a first failure would throw no code away, did nothing for the tail of a frozen server
 and made searches 12 to 23% dearer. A second import into the same cluster ran at about 160,000 a second at 4100cd7; we did not
-find out why.
+find out why. [Later runs](import-speed.md) show that the loops themselves are the limit.
 
 ## Trade-offs, on the peak mix with failures
 
