@@ -3,10 +3,12 @@ package dev.meander.launch;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
+import dev.meander.geo.Geo;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -19,23 +21,43 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Users have folders like this one. If it stops opening, change the code and never the archive. */
+/** Users have folders like these. If one stops opening, change the code and never the archive. */
 class FormatOneTest {
-    private static final Path ARCHIVE = Path.of("src/test/resources/format-1.zip");
+    private static final Path ARCHIVES = Path.of("src/test/resources");
 
     @Test
     void aKilledServersFolderOpensWithEveryItem(@TempDir Path dir) throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
+        assertOpens(cluster, unpack("format-1.zip", cluster));
+    }
+
+    @Test
+    void soDoesOneThatExpectsAnImport(@TempDir Path dir) throws IOException {
+        LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
+        List<Item> items = unpack("format-1-expected-import.zip", cluster);
+        Path data = cluster.folder("n1").resolve("data");
+        assertThat(contents(data.resolve("log"))).contains(stored(SampleFolder.LATE_IMPORT));
+        assertThat(contents(data.resolve("catalog")))
+                .contains(stored(SampleFolder.EARLY_IMPORT))
+                .doesNotContain(stored(SampleFolder.LATE_IMPORT));
+        assertOpens(cluster, items);
+    }
+
+    /** Returns the items that the folder's server had acknowledged. */
+    private static List<Item> unpack(String archive, LocalCluster cluster) throws IOException {
         Path folder = cluster.folder("n1");
         List<Item> items;
-        try (FileSystem zip = FileSystems.newFileSystem(ARCHIVE)) {
+        try (FileSystem zip = FileSystems.newFileSystem(ARCHIVES.resolve(archive))) {
             items = List.of(new JsonMapper().readValue(Files.readAllBytes(zip.getPath("items.json")), Item[].class));
             SampleFolder.copy(zip.getPath("folder"), folder);
         }
         assertThat(items).hasSize(SampleFolder.ITEMS);
         assertThat(contents(folder.resolve("data/log"))).contains(SampleFolder.LATE);
         assertThat(contents(folder.resolve("data/runs"))).contains("b100").doesNotContain(SampleFolder.LATE);
+        return items;
+    }
 
+    private static void assertOpens(LocalCluster cluster, List<Item> items) throws IOException {
         try {
             cluster.start();
             assertHoldsExactly(cluster, items);
@@ -71,6 +93,11 @@ class FormatOneTest {
             SampleFolder.DELETED.forEach(
                     id -> assertThat(client.get("bikes", id)).isEmpty());
         }
+    }
+
+    /** The place's cell, as the sample of an import holds it. */
+    private static String stored(SampleFolder.Place place) {
+        return new String(Longs.toByteArray(Long.reverseBytes(Geo.cell(place.lat(), place.lon()))), ISO_8859_1);
     }
 
     private static String contents(Path folder) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.Write;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -18,10 +19,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Writes the archive for a format version's test: a killed server's folder, and the items that it acknowledged. */
 final class SampleFolder {
+    record Place(double lat, double lon) {}
+
     static final int ITEMS = 204;
     static final List<String> DELETED = List.of("b1", "b2");
     /** The value of writes that no checkpoint holds. */
     static final String LATE = "only in the log";
+    /** Where the bulk imports that never come were said to be: one before the last checkpoint, and one after it. */
+    static final Place EARLY_IMPORT = new Place(48.8584, 2.2945);
+
+    static final Place LATE_IMPORT = new Place(-33.8568, 151.2153);
 
     private final Map<List<String>, Item> items = new LinkedHashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -76,6 +83,7 @@ final class SampleFolder {
             putAnywhere(client, "bikes", "b" + i);
         }
         delete(client, DELETED.getFirst());
+        announceImport(client, EARLY_IMPORT, 160);
     }
 
     private void writeLate(MeanderClient client) {
@@ -86,6 +94,12 @@ final class SampleFolder {
             put(client, "late", "b" + i, 1.3048, 103.8744, LATE.getBytes(UTF_8));
         }
         delete(client, DELETED.getLast());
+        announceImport(client, LATE_IMPORT, 3500);
+    }
+
+    /** A sample of one point gives nowhere to cut, so no split follows to force a checkpoint. */
+    private static void announceImport(MeanderClient client, Place place, long count) {
+        client.layOut(List.of(Write.put("bikes", "sample", place.lat(), place.lon(), new byte[0])), count, 0);
     }
 
     private void putAnywhere(MeanderClient client, String layer, String id) {
