@@ -1,8 +1,9 @@
 package dev.meander.client;
 
 /**
- * How many bytes of batches may be in flight to one server. More than keeps it busy only wait there, where they are copied
- * by each collection and each checkpoint, and in the end are refused and sent again. So the window follows the delay.
+ * How many bytes of batches may be in flight to one server. Any beyond those that keep it busy only wait there, where
+ * they are copied by each collection and each checkpoint, and in the end are refused and sent again. So the window
+ * follows the delay.
  */
 final class BulkWindow {
     private static final int LEAST_BYTES = 128 << 10;

@@ -11,7 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Follows the items of which a query has seen a note but no copy, since they may have moved into ground already read. */
+/**
+ * Follows the items of which a query has seen a note but no copy, since they may have moved into ground already read.
+ */
 final class Chase extends Fetch {
     private static final int MAX_NOTES = 500_000;
     /** Of the retention, which the server measures by its own clock. */

@@ -47,7 +47,9 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
         super(scope, trace);
     }
 
-    /** Takes what the key holds, and may {@link #want} more. False if the replica is behind, so another must be asked. */
+    /**
+     * Takes what the key holds, and may {@link #want} more. False if the replica is behind, so another must be asked.
+     */
     abstract boolean settle(Want want, Fetched fetched);
 
     abstract void finished();

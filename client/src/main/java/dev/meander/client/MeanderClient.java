@@ -40,7 +40,9 @@ public final class MeanderClient implements AutoCloseable {
         sliceWrites = Math.max(1, Math.min(SLICE_WRITES, options.maxWrites() / SLICES_IN_FLIGHT));
     }
 
-    /** Takes {@code host:port} addresses, separated by commas. Returns at once; a wrong address fails the first call. */
+    /**
+     * Takes {@code host:port} addresses, separated by commas. Returns at once; a wrong address fails the first call.
+     */
     public static MeanderClient connect(String servers) {
         return connect(ClientOptions.of(servers));
     }
@@ -162,7 +164,9 @@ public final class MeanderClient implements AutoCloseable {
         }
     }
 
-    /** A slice that is refused whole still gives an outcome for each write, since earlier slices may have been saved. */
+    /**
+     * A slice that is refused whole still gives an outcome for each write, since earlier slices may have been saved.
+     */
     private CompletableFuture<List<Outcome>> send(List<Write> slice) {
         return async.batch(slice)
                 .exceptionally(

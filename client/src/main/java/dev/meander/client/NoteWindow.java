@@ -8,7 +8,8 @@ import dev.meander.protocol.Loop;
  * and leaves only a note behind; so each reply's notes must reach back to the query's start, by this process's clock.
  *
  * <p>The first reply is excused if all others are asked for after it has come: whatever had left its ground by then has
- * reached a place that is yet to be read. It still needs the notes that are not complete, which any window above 0 gives.
+ * reached a place that is yet to be read. It still needs the notes that are not complete, which any window above 0
+ * gives.
  */
 final class NoteWindow {
     /** How much faster than ours a server's clock may run. */

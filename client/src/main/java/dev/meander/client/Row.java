@@ -56,7 +56,9 @@ final class Row {
         }
     }
 
-    /** The rows in the order of an answer. Sorting longs is several times faster, and leaves only near ties to compare. */
+    /**
+     * The rows in the order of an answer. Sorting longs is several times faster, and leaves only near ties to compare.
+     */
     static List<Row> listed(List<Row> rows) {
         long indexMask = -1L >>> Long.numberOfLeadingZeros(rows.size() | 1);
         long[] keys = new long[rows.size()];

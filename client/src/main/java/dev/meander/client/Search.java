@@ -42,7 +42,9 @@ public final class Search {
         }
     }
 
-    /** Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle. */
+    /**
+     * Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle.
+     */
     public static Search box(double south, double west, double north, double east) {
         try {
             Box box = new Box(south, west, north, east);

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The names that a query has delivered, in about 13 bytes each. It keeps 77 bits of two hashes under random seeds, so the
- * chance that an answer of five million items mistakes any name for another is below one in ten billion.
+ * The names that a query has delivered, in about 13 bytes each. It keeps 77 bits of two hashes under random seeds, so
+ * the chance that an answer of five million items mistakes any name for another is below one in ten billion.
  */
 final class SeenNames {
     /** Growing one segment at a time keeps each pause, and the memory held twice, small. */

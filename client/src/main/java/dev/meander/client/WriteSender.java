@@ -86,7 +86,9 @@ final class WriteSender {
         unsent.clear();
     }
 
-    /** Takes back the writes that wait on a server which has stopped answering, so that they can go to its successor. */
+    /**
+     * Takes back the writes that wait on a server which has stopped answering, so that they can go to its successor.
+     */
     void recallFromDead() {
         long now = cluster.loop.nanos();
         for (Request request : List.copyOf(inFlight)) {

@@ -12,7 +12,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Times the client against a running cluster. Arguments: an address, then any of load, cpu, stream, export, tail and both. */
+/**
+ * Times the client against a running cluster. Arguments: an address, then any of load, cpu, stream, export, tail and
+ * both.
+ */
 final class ClusterBenchmark {
     private static final int ITEMS = 5_000_000;
     /** The side of the square that they fill, which makes 20,000 items a square kilometre. */

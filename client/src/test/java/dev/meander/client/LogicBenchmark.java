@@ -20,7 +20,9 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Times the client's own work, encoding and parsing included, against replies that were made beforehand. Run its main. */
+/**
+ * Times the client's own work, encoding and parsing included, against replies that were made beforehand. Run its main.
+ */
 final class LogicBenchmark implements Network {
     private static final int PLACES = 128;
     private static final int RANGES = 64;

@@ -111,7 +111,10 @@ public final class Circle implements Area {
         return leaves.contains(cell()) ? 0 : leaves.min(this::minDistance);
     }
 
-    /** No position in the box, which must not cross the antimeridian, is nearer than this. Tight for small boxes in the circle. */
+    /**
+     * No position in the box, which must not cross the antimeridian, is nearer than this. Tight for small boxes in the
+     * circle.
+     */
     public double minDistanceMeters(double south, double west, double north, double east) {
         double latGap = positive(Math.abs((south + north) / 2 - lat) - (north - south) / 2);
         double lonGap = positive(Degrees.apart((west + east) / 2, lon) - (east - west) / 2);

@@ -3,7 +3,9 @@ package dev.meander.index;
 /** Adds rows to a search's hits unless their name is there already. */
 final class DistinctHits {
     private final Hits hits;
-    /** Open addressing by a hash of the name. An entry is the hash's upper half, the hit's number from 1, and its row. */
+    /**
+     * Open addressing by a hash of the name. An entry is the hash's upper half, the hit's number from 1, and its row.
+     */
     private final long[] table;
 
     private int size;

@@ -12,8 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The items of one range, as searches read them: a tree of blocks for each layer. Rows come and go in the layout of {@link
- * Rows}, and an item's cell must be that of its row's position. For one thread at a time.
+ * The items of one range, as searches read them: a tree of blocks for each layer. Rows come and go in the layout of
+ * {@link Rows}, and an item's cell must be that of its row's position. For one thread at a time.
  */
 public final class GroundIndex {
     private static final int SAMPLES_PER_PART = 64;

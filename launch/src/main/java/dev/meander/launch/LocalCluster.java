@@ -93,7 +93,9 @@ public final class LocalCluster {
         ClusterFile.update(dir, file -> file.node(name).advertise = address);
     }
 
-    /** From its next start, the process runs under a command that executes it in place, such as {@code taskset -c 3}. */
+    /**
+     * From its next start, the process runs under a command that executes it in place, such as {@code taskset -c 3}.
+     */
     public void prefix(String name, List<String> command) {
         ClusterFile.update(dir, file -> {
             if (name.equals(GATEWAY)) {

@@ -104,8 +104,8 @@ final class Moves {
     }
 
     /**
-     * The dead first, then one that shares its zone, and the leader last. In a surge the leader has the most to gain, so
-     * it goes as soon as it can hand over to a server that stays.
+     * The dead first, then one that shares its zone, and the leader last. In a surge the leader has the most to gain,
+     * so it goes as soon as it can hand over to a server that stays.
      */
     private static @Nullable Site toRemove(Piece piece) {
         boolean leaderFirst = piece.surgeWork > 0 && piece.now.stream().anyMatch(piece.goal::contains);

@@ -75,8 +75,9 @@ final class Piece {
     }
 
     /**
-     * Work above what its size explains is a surge, and counts within seconds. The rest counts as it proves usual. So do
-     * searches that have become a habit: spreading them as widely as a surge would make each ask many servers for good.
+     * Work above what its size explains is a surge, and counts within seconds. The rest counts as it proves usual. So
+     * do searches that have become a habit: spreading them as widely as a surge would make each ask many servers for
+     * good.
      */
     void weigh(double explained) {
         double calmLimit = Math.max(explained, HABIT_LEEWAY * state.habit().readMicros() / Policy.COPIES);

@@ -26,7 +26,9 @@ public final class Planner {
     private static final double LEAST_GROUND_UNIT = 1.5;
 
     private static final double LEAST_HOME_UNIT = 1e-9;
-    /** A surge is the work of a range beyond both this much of a mean server's and a multiple of what its size explains. */
+    /**
+     * A surge is the work of a range beyond both this much of a mean server's and a multiple of what its size explains.
+     */
     private static final double SURGE_WORK = 0.01;
 
     private static final double SURGE_DENSITY = 3;

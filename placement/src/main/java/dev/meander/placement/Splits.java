@@ -10,9 +10,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The splits that a range cannot see the need for: homes, so that every server leads its part of the writes;
- * surges too lumpy to spread; and everything ahead of a bulk import. Coarse cuts come first and the rest once the pieces are in place, so that no
- * server ever holds all the ranges of a large import.
+ * The splits that a range cannot see the need for: homes, so that every server leads its part of the writes; surges too
+ * lumpy to spread; and everything ahead of a bulk import. Coarse cuts come first and the rest once the pieces are in
+ * place, so that no server ever holds all the ranges of a large import.
  */
 final class Splits {
     /** The work of one piece of a surge, in mean servers. */

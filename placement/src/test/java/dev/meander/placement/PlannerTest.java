@@ -76,6 +76,15 @@ class PlannerTest {
         cluster.settle(ROUNDS);
     }
 
+    private static double peakWork(ModelCluster cluster, int servers) {
+        return peak(
+                sums(
+                        cluster,
+                        Span.GROUND,
+                        range -> Traffic.of(cluster.load(range)).replicaWork()),
+                servers);
+    }
+
     private static Map<Long, Double> sums(ModelCluster cluster, Span span, ToDoubleFunction<Range> measure) {
         Map<Long, Double> sums = new HashMap<>();
         cluster.ranges(span)
@@ -324,13 +333,7 @@ class PlannerTest {
 
         cluster.setTraffic(span -> traffic(span, crowd, 0.3));
         rest(cluster);
-        assertThat(peak(
-                        sums(
-                                cluster,
-                                Span.GROUND,
-                                range -> Traffic.of(cluster.load(range)).replicaWork()),
-                        24))
-                .isLessThan(1.8);
+        assertThat(peakWork(cluster, 24)).isLessThan(1.8);
         Span stadium = new Span(new Key(crowd[0], 0), new Key(crowd[crowd.length - 1], 0));
         assertThat(sums(cluster, stadium, range -> 1).size()).isBetween(6, 15);
         assertThat(cluster.itemsCopied() - copied).as("cold ground stays").isLessThan(ITEMS / 4);
@@ -352,13 +355,7 @@ class PlannerTest {
         cluster.makeHabit();
         rest(cluster);
         assertThat(sums(cluster, hot, range -> 1).size()).isLessThan(spread);
-        assertThat(peak(
-                        sums(
-                                cluster,
-                                Span.GROUND,
-                                range -> Traffic.of(cluster.load(range)).replicaWork()),
-                        24))
-                .isLessThan(2);
+        assertThat(peakWork(cluster, 24)).isLessThan(2);
         long copied = cluster.itemsCopied();
         cluster.makeHabit();
         rest(cluster);

@@ -5,8 +5,9 @@ import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The one thread that owns a server's or a client's state, with its clocks and randomness. Code that takes nothing
- * else from the world runs unchanged in the simulator. Only {@link #execute} and {@link #nanos} may be called from other threads.
+ * The one thread that owns a server's or a client's state, with its clocks and randomness. Code that takes nothing else
+ * from the world runs unchanged in the simulator. Only {@link #execute} and {@link #nanos} may be called from other
+ * threads.
  */
 public interface Loop extends Executor {
     /** Monotonic, and keeps running while the process is paused. Never negative. */
@@ -23,7 +24,9 @@ public interface Loop extends Executor {
 
     void schedule(long delayNanos, Runnable task);
 
-    /** Each reading is the share of the time since the last one, 0 to 1, in which the loop had no processor to spare. */
+    /**
+     * Each reading is the share of the time since the last one, 0 to 1, in which the loop had no processor to spare.
+     */
     default DoubleSupplier busyMeter() {
         return () -> 0;
     }

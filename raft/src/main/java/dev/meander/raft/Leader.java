@@ -223,9 +223,7 @@ final class Leader {
         follower.sent(index, log.bytes(after, index));
         long synced = Math.min(index, ledger.durable());
         // An earlier term's entry may be on a majority and still be overwritten.
-        if (syncFirst
-                && synced >= termStart
-                && log.quorum().agrees(voter -> voter == self || voter == follower.replica)) {
+        if (syncFirst && synced >= termStart && log.quorum().isMadeBy(self, follower.replica)) {
             follower.offered = synced;
             offered = Math.max(offered, synced);
             append.setSynced(synced);

@@ -41,6 +41,11 @@ final class Quorum {
         return reached(replica -> yes.test(replica) ? 1 : 0) == 1;
     }
 
+    /** Whether these two alone are a quorum. They may be the same. */
+    boolean isMadeBy(long one, long other) {
+        return agrees(voter -> voter == one || voter == other);
+    }
+
     /** The highest value that a quorum has reached, or 0. */
     long reached(LongUnaryOperator value) {
         long reached = reachedByMajority(voters, value);

@@ -245,7 +245,7 @@ public final class Raft {
 
     /** Whether this replica and that one alone are a quorum. */
     public boolean isQuorumWith(long replica) {
-        return log.quorum().agrees(voter -> voter == self || voter == replica);
+        return log.quorum().isMadeBy(self, replica);
     }
 
     /** The highest value that a quorum of the voters has reached, or 0. */

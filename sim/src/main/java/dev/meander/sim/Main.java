@@ -13,7 +13,7 @@ public final class Main {
                    scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server
                    layout SERVERS ITEMS          the same, while it is laid out for a bulk import
                    surge SEED SERVERS WRITES QUERIES SECONDS
-                                                 ramps a crowd of so many calls a second into slow, busy servers, then fails some""";
+                                                 ramps a crowd up on slow, busy servers, then fails some of them""";
 
     private Main() {}
 

@@ -90,8 +90,8 @@ public final class Changes {
     }
 
     /**
-     * Tells the store about how many rows it holds after these changes, with how many bytes of names and values. It then
-     * spares itself merges that would free little. Too low a figure costs only that saving.
+     * Tells the store about how many rows it holds after these changes, with how many bytes of names and values. It
+     * then spares itself merges that would free little. Too low a figure costs only that saving.
      */
     public void estimateLive(long rows, long bytes) {
         liveBytes = bytes + rows * ROW_OVERHEAD_BYTES;

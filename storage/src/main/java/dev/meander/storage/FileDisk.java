@@ -16,8 +16,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Disk} in a folder. One thread writes the log, and one merges runs. A third applies checkpoints and reads spans in the order
- * asked, which is all the isolation that reads need. Both queues are bounded by their caller, who sees what is pending.
+ * A {@link Disk} in a folder. One thread writes the log, and one merges runs. A third applies checkpoints and reads
+ * spans in the order asked, which is all the isolation that reads need. Both queues are bounded by their caller, who
+ * sees what is pending.
  */
 public final class FileDisk implements Disk, AutoCloseable {
     private static final long UPKEEP_MILLIS = 250;

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tells which server made a connection, from Linux's {@code /proc}, so that a proxy need not understand the traffic. */
+/**
+ * Tells which server made a connection, from Linux's {@code /proc}, so that a proxy need not understand the traffic.
+ */
 final class Sockets {
     static final Path TABLE = Path.of("/proc/net/tcp");
 

@@ -72,7 +72,9 @@ final class AnswerRules {
         }
     }
 
-    /** A write in doubt may have happened or not, but the export, through the homes, and the ground must say the same. */
+    /**
+     * A write in doubt may have happened or not, but the export, through the homes, and the ground must say the same.
+     */
     void judgeFinalAgreement() {
         Set<Copy> exported = lastOfKind.get(Kind.EXPORT);
         Set<Copy> found = lastOfKind.get(Kind.STREAM);

@@ -7,8 +7,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fails some reads of an overloaded range unsent, because on a small server a refusal costs nearly as much as an answer.
- * About twice as many are let through as succeed, so the servers stay busy and their recovery is seen.
+ * Fails some reads of an overloaded range unsent, because on a small server a refusal costs nearly as much as an
+ * answer. About twice as many are let through as succeed, so the servers stay busy and their recovery is seen.
  */
 public final class Throttle {
     private static final double FADE_NANOS = 250_000_000;

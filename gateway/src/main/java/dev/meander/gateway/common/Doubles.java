@@ -7,8 +7,9 @@ import java.util.stream.LongStream;
 import tools.jackson.core.io.NumberOutput;
 
 /**
- * Prints doubles as the shortest text that reads back the same. Nearly every coordinate and distance is from 0.001 to 10 million,
- * where the fraction fits a long and its digits come from one multiplication, in two thirds of the library's time.
+ * Prints doubles as the shortest text that reads back the same. Nearly every coordinate and distance is from 0.001 to
+ * 10 million, where the fraction fits a long and its digits come from one multiplication, in two thirds of the
+ * library's time.
  */
 final class Doubles {
     /** Room that {@link #write} needs, which is more than it keeps. */

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Answers status requests on the control range's leader. One report, drawn up in slices, serves all who ask. */
 final class Statuses {
-    /** A status costs about this much a range, fifty times over, so polling takes a small part of the loop. */
+    /** Fifty times what a status costs for each range, so that polling takes a small part of the loop. */
     private static final long REUSE_NANOS_PER_RANGE = 50_000;
 
     private static final int RANGES_PER_SLICE = 700;

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The roster of servers and the bulk import that is expected: all that the control range replicates. It has no rows, and never splits. */
+/**
+ * The roster of servers and the bulk import that is expected: all that the control range replicates. It has no rows,
+ * and never splits.
+ */
 public final class ControlState implements RangeState {
     private final ClusterMap map;
     private final Map<Long, Server> roster = new LinkedHashMap<>();

@@ -11,8 +11,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Consecutive notes packed in one array, which is also their form on disk. A note is addressed by the offset of its end,
- * since the newest are wanted first: its name comes first, then the fields at the offsets below, little-endian.
+ * Consecutive notes packed in one array, which is also their form on disk. A note is addressed by the offset of its
+ * end, since the newest are wanted first: its name comes first, then the fields at the offsets below, little-endian.
  */
 final class NotePage {
     static final int FULL_BYTES = 4 << 10;

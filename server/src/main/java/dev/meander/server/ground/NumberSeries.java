@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Note numbers at rising points, such as times. One array, since an object for each would outlive young collections. */
+/**
+ * Note numbers at rising points, such as times. One array, since an object for each would outlive young collections.
+ */
 final class NumberSeries {
     private long[] pairs = new long[8];
     private int size;

@@ -16,9 +16,9 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives reads their turns on the loop: in slices, so that neither they nor the log can starve the other; refusing at once
- * what would wait too long; and holding a read while a cold range that it needs is loaded or its link is full.
- * The pages of large answers give way to small reads, and a crowd's reads queue apart from their neighbours'.
+ * Gives reads their turns on the loop: in slices, so that neither they nor the log can starve the other; refusing at
+ * once what would wait too long; and holding a read while a cold range that it needs is loaded or its link is full. The
+ * pages of large answers give way to small reads, and a crowd's reads queue apart from their neighbours'.
  */
 public final class QueryQueue {
     private static final long SLICE_NANOS = 500_000;
@@ -115,7 +115,9 @@ public final class QueryQueue {
         caller.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries waiting"));
     }
 
-    /** One large answer costs as much as thousands of small ones, so they are refused first, and before they are begun. */
+    /**
+     * One large answer costs as much as thousands of small ones, so they are refused first, and before they are begun.
+     */
     boolean admitLargeAnswer() {
         if (!hasRoomForLargeAnswer(loop.nanos())) {
             services.counters().count(QUERIES_OVERLOADED);

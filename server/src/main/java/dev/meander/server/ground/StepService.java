@@ -23,7 +23,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Logs the steps that homes send to a ground range, and replies once they are complete, even if they changed nothing. */
+/**
+ * Logs the steps that homes send to a ground range, and replies once they are complete, even if they changed nothing.
+ */
 public final class StepService {
     private static final long SURVEY_NANOS = 200_000_000;
 

@@ -66,7 +66,9 @@ final class GroundCaller {
 
     private final List<GroundTarget> due = new ArrayList<>();
 
-    /** {@code roomForLate} says whether the server can afford another write to ground that is keeping others waiting. */
+    /**
+     * {@code roomForLate} says whether the server can afford another write to ground that is keeping others waiting.
+     */
     GroundCaller(Services services, Replicas replicas, StepService local, BooleanSupplier roomForLate) {
         this.services = services;
         this.replicas = replicas;

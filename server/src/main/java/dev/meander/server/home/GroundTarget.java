@@ -107,8 +107,7 @@ final class GroundTarget {
             return null;
         }
         services.counters().count(WRITES_GROUND_BEHIND);
-        // A batch waits out the first and fails on the second, so a range that is merely new or slow must get the
-        // first.
+        // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
         return nowNanos - answeredNanos < GroundCaller.NO_MAJORITY_NANOS
                 ? Wire.failure(Failure.Code.OVERLOADED, "range " + id() + " is behind with its writes")
                 : Wire.failure(

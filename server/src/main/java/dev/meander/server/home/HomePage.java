@@ -25,7 +25,9 @@ final class HomePage {
 
     private HomeSlabs rows;
     private PageReceipts receipts;
-    /** Probed linearly. A slot is 0, or a row's address plus one, under as many bits of its key as there is room for. */
+    /**
+     * Probed linearly. A slot is 0, or a row's address plus one, under as many bits of its key as there is room for.
+     */
     private int[] slots;
 
     private int addressBits = LEAST_ADDRESS_BITS;
@@ -104,7 +106,9 @@ final class HomePage {
         }
     }
 
-    /** Expired receipts may stay on disk, where they mean nothing, but a row that was there only for them is deleted. */
+    /**
+     * Expired receipts may stay on disk, where they mean nothing, but a row that was there only for them is deleted.
+     */
     void sweep(long forgotten, Changes changes) {
         receipts.expire(forgotten, at -> {
             if (rows.cell(at) == HomeRow.NOWHERE && !receipts.has(at)) {

@@ -6,9 +6,9 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The rows of one page, appended to small arrays, so that growing copies nothing and leaves the collector nothing. A row
- * is its layer's code and the length of the rest of its name (2 bytes), cell (8), version (8), and that rest. It is known
- * by its address, and the first is at 0.
+ * The rows of one page, appended to small arrays, so that growing copies nothing and leaves the collector nothing. A
+ * row is its layer's code and the length of the rest of its name (2 bytes), cell (8), version (8), and that rest. It is
+ * known by its address, and the first is at 0.
  */
 final class HomeSlabs {
     private static final int SLAB_SHIFT = 10;

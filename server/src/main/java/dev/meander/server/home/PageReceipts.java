@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * The receipts of one page, each with the address of its row. Few rows have any, so they lie apart, where a row keeps its
- * size and a sweep reads nothing else. A row's receipts keep their order.
+ * The receipts of one page, each with the address of its row. Few rows have any, so they lie apart, where a row keeps
+ * its size and a sweep reads nothing else. A row's receipts keep their order.
  */
 final class PageReceipts {
     /** Fills a place that its row no longer needs. It counts as expired. */

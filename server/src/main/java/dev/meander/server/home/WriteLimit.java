@@ -2,8 +2,8 @@ package dev.meander.server.home;
 
 /**
  * How many writes a server may have in progress. A count that suits a fast server is many seconds of work for a slow
- * one, whose writes would all time out. So the limit falls while even the quickest write is slow, which means a standing
- * queue. Writes that wait for one stalled range leave it alone, as long as others finish quickly or none does.
+ * one, whose writes would all time out. So the limit falls while even the quickest write is slow, which means a
+ * standing queue. Writes that wait for one stalled range leave it alone, as long as others finish quickly or none does.
  */
 final class WriteLimit {
     private static final long SLOW_NANOS = 300_000_000;

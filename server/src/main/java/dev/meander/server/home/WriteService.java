@@ -51,7 +51,9 @@ public final class WriteService {
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
     private long pending;
     private long pendingBytes;
-    /** Those of the pending writes that slow ground was keeping at the last tick. They take no room from other ground. */
+    /**
+     * Those of the pending writes that slow ground was keeping at the last tick. They take no room from other ground.
+     */
     private long held;
 
     private long heldBytes;

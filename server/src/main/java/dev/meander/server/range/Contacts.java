@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's ties to its leader, or to its followers, for as long as its term and its leader stay the same. A heartbeat
- * and its reply exchange {@link Pledge}s. From then on any batch between the two servers is a sign of life for the range
- * and a vote of confidence in its term, and heartbeats go only while there is news.
+ * A replica's ties to its leader, or to its followers, for as long as its term and its leader stay the same. A
+ * heartbeat and its reply exchange {@link Pledge}s. From then on any batch between the two servers is a sign of life
+ * for the range and a vote of confidence in its term, and heartbeats go only while there is news.
  */
 final class Contacts {
     private static final class Contact {

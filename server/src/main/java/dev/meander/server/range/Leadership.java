@@ -93,8 +93,8 @@ public final class Leadership {
     }
 
     /**
-     * Logs the command. Unless this returns false, one callback runs later: {@code complete} with the result of applying
-     * it, or {@code lost} when this leader will never know.
+     * Logs the command. Unless this returns false, one callback runs later: {@code complete} with the result of
+     * applying it, or {@code lost} when this leader will never know.
      */
     public boolean propose(Command command, Consumer<@Nullable Object> complete, Runnable lost) {
         long index = raft.propose(command.toByteString());

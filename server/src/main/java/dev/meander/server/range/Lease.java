@@ -2,7 +2,9 @@ package dev.meander.server.range;
 
 import java.util.ArrayDeque;
 
-/** A replica's right to answer: grants, each good once its index is applied and until one term after it was asked for. */
+/**
+ * A replica's right to answer: grants, each good once its index is applied and until one term after it was asked for.
+ */
 final class Lease {
     private static final int MAX_WAITING = 16;
 

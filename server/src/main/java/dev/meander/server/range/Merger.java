@@ -17,8 +17,9 @@ import java.util.TreeSet;
 
 /**
  * Merges a ground range with its right neighbour on the same nodes. The left range logs its intent, which pins its
- * members; the right range logs a freeze; once every node has that freeze on its disk, and so no longer answers by the right
- * range's lease alone, the left range logs the merge. Otherwise it logs that it gives up, and only then thaws the right range.
+ * members; the right range logs a freeze; once every node has that freeze on its disk, and so no longer answers by the
+ * right range's lease alone, the left range logs the merge. Otherwise it logs that it gives up, and only then thaws the
+ * right range.
  */
 final class Merger {
     private static final long PATIENCE_NANOS = 1_500_000_000L;

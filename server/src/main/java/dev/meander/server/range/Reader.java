@@ -17,7 +17,7 @@ final class Reader {
     private static final double NOTABLE_MICROS = 10;
 
     /** A grant that every echo renews, for as long as the leader's server keeps its pledge. */
-    private record Standing(long term, long index, Backing backing) {}
+    private record StandingGrant(long term, long index, Backing backing) {}
 
     final Lease lease = new Lease();
     final Rate readMicros;
@@ -27,7 +27,7 @@ final class Reader {
     /** Hides the time of asking in a ticket, so that a grant to an earlier process or replica means nothing. */
     private long salt;
 
-    private @Nullable Standing standing;
+    private @Nullable StandingGrant standing;
     private long reported;
     private long reportedTerm;
     private long reportedGeneration;
@@ -107,7 +107,7 @@ final class Reader {
             extend(grant.getIndex(), askedNanos);
             Backing backing = from.backing(grant.getEpoch());
             if (backing != null) {
-                standing = new Standing(grant.getTerm(), grant.getIndex(), backing);
+                standing = new StandingGrant(grant.getTerm(), grant.getIndex(), backing);
             }
         }
     }

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides when and where a range splits: by size at the quantiles of its items, by load at those of the keys lately
- * written and the centres lately searched. A crowd's load counts as what it will be in a few seconds if it goes on rising.
+ * written and the centres lately searched. A crowd's load counts as what it will be in a few seconds if it goes on
+ * rising.
  */
 final class SplitPolicy {
     private static final int SAMPLE = 512;
