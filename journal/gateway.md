@@ -34,7 +34,7 @@ serves a connection's requests one at a time, and few HTTP clients can pipeline.
 | Servers and gateway on | HTTP, gateway + servers | Redis, not pipelined | Redis, pipelined |
 |---|---|---|---|
 | 3 cores, so one gateway thread; load on 1 core; one run, rounds of 3 s | 203, 83, 73, **65** | 104 | 93 |
-| A quiet machine, at 6b89623; best rounds of three runs | **123-145** | 116-128 | not recorded here |
+| A quiet machine, at 6b89623; best rounds of three runs | **123-145** | 116-128 | not recorded |
 
 The target is met in the first and missed in the second. Two causes are likely, and we have not separated them. The gateway's compiler needs some 10 s of
 load, as the first row shows. And with more cores there are more gateway threads, each of which sleeps between requests and shares fewer system calls.
@@ -77,7 +77,6 @@ What the timings changed:
   run). Searching a box made them equal (440 against 436).
 - 32 pipelines of 32 searches each were refused by the servers as overload. A thread now runs 64 pipelined searches at most, and
   the rest wait in their sockets.
-
 - ZCARD read every id, since only a client can tell that a moving item was counted twice: 207,000 µs for a million in a later run. An item has one
   home wherever it is, so the homes now count, and the same call from Java takes 860 µs. A home makes its counts when first asked, and keeps them in memory only.
 - Sorting 100,000 rows cost the gateway twice as much as sending them. The client now sorts longs; 10,000 rows take it 0.6 ms.

@@ -5,7 +5,7 @@ A copy may take 100 bytes beyond its id and value, home included. It took 147, o
 ## Where the bytes were
 
 A heap histogram of one server with 3 million items, after a full collection and 45 s after the load. The ground's layout
-changed between the two as well ([scan blocks](scan-blocks.md)).
+changed between the two as well ([columns](columns.md)).
 
 | | f69473f | 709ad98 |
 |---|---|---|

@@ -36,7 +36,7 @@ Seed 6 got no current status for two minutes, though two of three servers served
 cut off: it moved on only if time was left, and took that server's own stale view for an answer. It now leaves such a server
 in both cases (`StatusTest`). No item was at risk.
 
-I expected violations of the rules that depend on time, the refusals from 5 s and the former owners. There were none.
+We expected violations of the rules that depend on time, the refusals from 5 s and the former owners. There were none.
 
 The last two runs were on eca4f8a, side by side with the linters and the test suite, each with all 14 faults. All five promises held.
 
