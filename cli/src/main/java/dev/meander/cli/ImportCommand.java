@@ -7,6 +7,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.transfer.BadFileException;
 import dev.meander.transfer.Field;
 import dev.meander.transfer.Format;
@@ -146,7 +147,10 @@ final class ImportCommand extends ClientCommand implements Report {
             if (!noLayout && size() >= MIN_LAYOUT_BYTES) {
                 layOut(client);
             }
-            Loader loader = new Loader(List.of(client.async()::batch, second.async()::batch), PATIENCE);
+            Loader loader = new Loader(
+                    List.of(client.async()::batch, second.async()::batch),
+                    client.readMap(ClusterMap::serverCount),
+                    PATIENCE);
             transfer(in, loader, loader::finish, loader::saved);
         }
     }

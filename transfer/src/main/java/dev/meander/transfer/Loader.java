@@ -26,11 +26,18 @@ import org.jspecify.annotations.Nullable;
  * before it goes on. That pause is also its back-off.
  */
 public final class Loader implements Consumer<Row> {
-    private static final int BATCH_ROWS = 4000;
-    private static final int BATCH_BYTES = 2 << 20;
-    private static final int MAX_WINDOW = 48;
+    /** A batch is spread over all homes, and each must get enough rows to be worth its packets. */
+    private static final int ROWS_PER_SERVER = 100;
 
-    /** Batches slower than this only queue up, ahead of other clients' writes and towards the timeout. */
+    private static final int MIN_BATCH_ROWS = 4000;
+    private static final int MAX_BATCH_ROWS = 48_000;
+    private static final int BATCH_BYTES_PER_ROW = 512;
+    private static final int MAX_WINDOW_ROWS = 192_000;
+
+    /**
+     * Batches this much slower than the quickest only queue up, ahead of other clients' writes and towards the timeout.
+     * Even the quickest waits for the last of all servers, which takes seconds where there are hundreds.
+     */
     private static final long SLOW_NANOS = 1_000_000_000;
 
     /** {@link dev.meander.client.AsyncClient#batch}. */
@@ -44,20 +51,24 @@ public final class Loader implements Consumer<Row> {
 
     private final List<Sender> senders;
     private final Duration patience;
+    private final int batchRows;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
     private final List<Row> filling = new ArrayList<>();
     private int fillingBytes;
     private int window = 2;
+    private long quickestNanos = Long.MAX_VALUE;
     private volatile long saved;
     private long retried;
 
     /**
      * @param senders share the rows
+     * @param servers in the cluster
      * @param patience how long to go on retrying while nothing is saved
      */
-    public Loader(List<Sender> senders, Duration patience) {
+    public Loader(List<Sender> senders, int servers, Duration patience) {
         this.senders = List.copyOf(senders);
         this.patience = patience;
+        this.batchRows = Math.clamp((long) ROWS_PER_SERVER * servers, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
     }
 
     /** Blocks while the window is full. Throws {@link MeanderException} once it has given up on a row. */
@@ -65,7 +76,8 @@ public final class Loader implements Consumer<Row> {
     public void accept(Row row) {
         filling.add(row);
         fillingBytes += row.bytes();
-        if (filling.size() == BATCH_ROWS * senders.size() || fillingBytes >= BATCH_BYTES * senders.size()) {
+        int rows = batchRows * senders.size();
+        if (filling.size() == rows || fillingBytes >= BATCH_BYTES_PER_ROW * rows) {
             sendFilling();
             settle(window);
         }
@@ -127,8 +139,10 @@ public final class Loader implements Consumer<Row> {
             }
             inFlight.remove();
             count(batch.rows.size());
-            boolean slow = System.nanoTime() - batch.sentNanos > SLOW_NANOS;
-            window = Math.clamp(window + (slow ? -1 : 1), 1, MAX_WINDOW);
+            long tookNanos = System.nanoTime() - batch.sentNanos;
+            quickestNanos = Math.min(quickestNanos, tookNanos);
+            boolean slow = tookNanos - quickestNanos > SLOW_NANOS;
+            window = Math.clamp(window + (slow ? -1 : 1), 1, MAX_WINDOW_ROWS / batchRows);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +46,7 @@ class LoaderTest {
                     .toList();
             return new CompletableFuture<List<Outcome>>().completeOnTimeout(outcomes, 5, TimeUnit.MILLISECONDS);
         };
-        Loader loader = new Loader(Collections.nCopies(senders, sender), Duration.ofMinutes(1));
+        Loader loader = new Loader(Collections.nCopies(senders, sender), 3, Duration.ofMinutes(1));
         Map<String, Write> expected = new HashMap<>();
         for (int line = 1; line <= 100_000; line++) {
             Row row = row(line, "id" + (line - line % 10_000 + random.nextInt(6000)));
@@ -64,7 +65,7 @@ class LoaderTest {
         Loader.Sender sender = writes -> CompletableFuture.completedFuture(writes.stream()
                 .map(write -> write.id().equals("a") ? new Outcome(1, false, null) : failure(code))
                 .toList());
-        Loader loader = new Loader(List.of(sender, sender), Duration.ofMillis(50));
+        Loader loader = new Loader(List.of(sender, sender), 3, Duration.ofMillis(50));
         loader.accept(row(2, "a"));
         // The later of these goes to the first sender.
         loader.accept(row(3, "c"));
@@ -74,6 +75,27 @@ class LoaderTest {
                 .isInstanceOfSatisfying(
                         MeanderException.class, e -> assertThat(e.code()).isEqualTo(code));
         assertThat(loader.saved()).isEqualTo(1);
+    }
+
+    @Test
+    void aLargerClusterGetsLargerBatches() {
+        assertThat(batchSizes(3, 10_000)).containsExactly(4000, 4000, 2000);
+        assertThat(batchSizes(400, 50_000)).containsExactly(40_000, 10_000);
+        assertThat(batchSizes(1000, 50_000)).containsExactly(48_000, 2000);
+    }
+
+    private static List<Integer> batchSizes(int servers, int rows) {
+        List<Integer> sizes = new ArrayList<>();
+        Loader.Sender sender = writes -> {
+            sizes.add(writes.size());
+            return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), new Outcome(1, false, null)));
+        };
+        Loader loader = new Loader(List.of(sender), servers, Duration.ofMinutes(1));
+        for (int line = 1; line <= rows; line++) {
+            loader.accept(row(line, "id" + line));
+        }
+        loader.finish();
+        return sizes;
     }
 
     @Test
@@ -87,6 +109,7 @@ class LoaderTest {
                                     Collections.nCopies(writes.size(), new Outcome(1, false, null)));
                         })
                         .toList(),
+                3,
                 Duration.ofMinutes(1));
         for (int line = 1; line <= 30_000; line++) {
             loader.accept(row(line, "id" + line % 999));

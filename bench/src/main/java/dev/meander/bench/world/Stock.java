@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.transfer.Loader;
 import dev.meander.transfer.Row;
 import java.time.Duration;
@@ -27,7 +28,7 @@ public final class Stock {
     private static final String MARKERS = "bench-markers";
     private static final String AS_GENERATED = "as generated";
     private static final String CHANGED = "changed";
-    private static final int RUN_ITEMS = 200;
+    private static final int RUN_ITEMS = 4000;
     private static final int SAMPLE_SIZE = 200_000;
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
     private static final Duration LAYOUT_PATIENCE = Duration.ofMinutes(10);
@@ -89,7 +90,7 @@ public final class Stock {
     }
 
     private void layOut() {
-        if (shard.index() > 0) {
+        if (shard.index() > 0 || marker("layout").isPresent()) {
             await(
                     "shard 0 to lay out the ranges",
                     SHARD_PATIENCE,
@@ -111,7 +112,9 @@ public final class Stock {
         mark("layout", "done");
     }
 
-    // Neighbouring numbers are neighbours on the ground, so short runs of them are taken in a scattered order.
+    // Neighbouring numbers are neighbours on the ground, so runs of them are taken in a scattered order. A run gives
+    // each of hundreds of homes several items for one ground range, which share a packet. Much longer ones swamp a
+    // range.
     private void loadItems() {
         long runs = Math.ceilDiv(world.items(), RUN_ITEMS);
         long started = System.nanoTime();
@@ -143,8 +146,12 @@ public final class Stock {
         loader.finish();
     }
 
-    private static Loader loader(MeanderClient client) {
-        return new Loader(List.of(client.async()::batch), WRITE_PATIENCE);
+    private Loader loader(MeanderClient client) {
+        return new Loader(List.of(client.async()::batch), servers(), WRITE_PATIENCE);
+    }
+
+    private int servers() {
+        return clients.getFirst().readMap(ClusterMap::serverCount);
     }
 
     private Optional<String> marker(String name) {
