@@ -66,6 +66,9 @@ mostly busy, and any pause comes on top of that.
 With 4,000 moves in flight (`bench peers`, best round, one run each) a move cost 43 µs before and 44 to 51 after. The rounds of one
 run differ by more than that, and the compiler is still at work in the early ones.
 
+That gain did not hold at a higher rate. At 35,000 moves a second, 53acccd had a longer tail than f69473f and took up to a seventh more CPU,
+in five alternating runs of five ([figures](../docs/performance.md#moves)). We suspected the adaptive pace, but fixing it at 400 µs changed nothing.
+
 ## Inserts
 
 Applying an insert to ground that is out of the cache took 2.8 µs. Walking down to the blocks of 16 steps together (`Descent`) made it
