@@ -29,6 +29,8 @@ final class SplitPolicy {
     private static final int MAX_HOT_WAYS = 16;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
     private static final long HOT_FOR_NANOS = 500_000_000L;
+    /** Pieces that cannot move spread only the leading. That is not worth the merges that follow a short burst. */
+    private static final long HOT_IN_PLACE_FOR_NANOS = 5_000_000_000L;
     /** Rates need this long, after a split or an election, to be worth acting on. */
     private static final long MEASURE_NANOS = 400_000_000L;
 
@@ -135,7 +137,8 @@ final class SplitPolicy {
             replica.services().counters().count(SPLITS_BY_SIZE);
             return cutItems(ways(size, MAX_WAYS));
         }
-        return nowNanos - coolNanos < HOT_FOR_NANOS
+        boolean movable = replica.services().map().serverCount() > Policy.COPIES;
+        return nowNanos - coolNanos < (movable ? HOT_FOR_NANOS : HOT_IN_PLACE_FOR_NANOS)
                 ? List.of()
                 : byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros);
     }
