@@ -24,18 +24,20 @@ final class BulkImport {
     final Forecast forecast;
 
     private final long layoutEndNanos;
-    private long itemsBefore = -1;
+    private long itemsBefore;
     private long items;
     private long grewNanos;
     private boolean started;
 
-    BulkImport(Forecast forecast, int servers, long nowNanos) {
+    BulkImport(ExpectedImport expected, Policy policy, int servers, long nowNanos) {
         layoutEndNanos = nowNanos + LAYOUT_NANOS + servers * LAYOUT_NANOS_PER_SERVER;
-        this.forecast = forecast;
+        forecast = forecast(expected, policy);
+        itemsBefore = expected.hasItemsBefore() ? expected.getItemsBefore() : -1;
+        items = itemsBefore;
         grewNanos = nowNanos;
     }
 
-    static Forecast forecast(ExpectedImport expected, Policy policy) {
+    private static Forecast forecast(ExpectedImport expected, Policy policy) {
         long[] cells = new long[expected.getCellsCount()];
         Arrays.setAll(cells, expected::getCells);
         return new Forecast(cells, expected.getItems(), expected.getBytes(), policy);
@@ -49,12 +51,15 @@ final class BulkImport {
         return nowNanos - grewNanos < (started ? PAUSE_NANOS : STALL_NANOS);
     }
 
-    /** False once it is over. */
-    boolean follow(List<RangeState> ranges, long nowNanos) {
-        long held = ranges.stream()
+    static long itemsIn(List<RangeState> ranges) {
+        return ranges.stream()
                 .filter(state -> RangeKind.of(state.range()) == RangeKind.GROUND)
                 .mapToLong(state -> state.load().getItems())
                 .sum();
+    }
+
+    /** False once it is over. */
+    boolean follow(long held, long nowNanos) {
         if (itemsBefore < 0) {
             itemsBefore = held;
             items = held;

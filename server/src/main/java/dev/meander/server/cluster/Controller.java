@@ -182,6 +182,7 @@ final class Controller {
         }
         ExpectedImport.Builder expected =
                 ExpectedImport.newBuilder().setItems(request.getItems()).setBytes(request.getBytes());
+        planning.heldItems().ifPresent(expected::setItemsBefore);
         request.getSampleList().stream().mapToLong(WireKey::getCell).sorted().forEach(expected::addCells);
         if (expected.getCellsCount() == 0
                 || !Forecast.isWorthPlanning(request.getItems(), request.getBytes(), policy)) {

@@ -14,6 +14,7 @@ import dev.meander.wire.Server;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class Planning {
     private @Nullable BulkImport bulkImport;
     private long importId;
     private long layoutNanos;
+    private OptionalLong heldItems = OptionalLong.empty();
 
     Planning(Host host, Policy policy, Roster roster, Ledger ledger, Consumer<OrderBatch> executeHere) {
         this.host = host;
@@ -58,8 +60,7 @@ final class Planning {
         if (expected.getCellsCount() > 0 && expected.getId() != importId) {
             importId = expected.getId();
             layoutNanos = host.loop().nanos();
-            bulkImport = new BulkImport(
-                    BulkImport.forecast(expected, policy), host.map().serverCount(), layoutNanos);
+            bulkImport = new BulkImport(expected, policy, host.map().serverCount(), layoutNanos);
             dueNanos = 0;
         }
     }
@@ -69,6 +70,11 @@ final class Planning {
         return bulkImport == null
                 || settled()
                 || bulkImport.hasWaitedEnough(host.loop().nanos());
+    }
+
+    /** As of the last round, if the size of every range was known. */
+    OptionalLong heldItems() {
+        return heldItems;
     }
 
     boolean importing() {
@@ -91,7 +97,8 @@ final class Planning {
 
     private void begin(Ledger.View view) {
         long now = host.loop().nanos();
-        if (bulkImport != null && view.sized() && !bulkImport.follow(view.ranges(), now)) {
+        heldItems = view.sized() ? OptionalLong.of(BulkImport.itemsIn(view.ranges())) : OptionalLong.empty();
+        if (bulkImport != null && heldItems.isPresent() && !bulkImport.follow(heldItems.getAsLong(), now)) {
             bulkImport = null;
             host.propose(
                     Command.newBuilder().setExpect(ExpectedImport.newBuilder().setId(importId)), applied -> {});
