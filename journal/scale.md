@@ -1,8 +1,18 @@
 # On separate machines
 
-The aim was 12, 48, 400 and 1,000 servers of one core, each with 1.5 million copies and 950 operations a second. Machines
-for only 12, 46 and 154 could be had. The figures are in [performance](../docs/performance.md#scale); the simulated
-thousand is in [simulated-scale.md](simulated-scale.md).
+The aim was 12, 48, 400 and 1,000 servers of one core, each with 1.5 million copies and 950 operations a second. The current figures are in
+[performance](../docs/performance.md#scale); the simulated thousand is in [simulated-scale.md](simulated-scale.md). The sections up to
+[400 servers](#400-servers) are about the code of f69473f and earlier, for which only 12, 46 and 154 machines could be had:
+
+| Servers | Offered a second | Failed | Query p50 / p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| 12 | 11,400 | 0 | 2.8 / 22 | 121 |
+| 46 | 25,000 | 0 | 2.1 / 12 | 83 |
+| 46 | 43,700 | 0 | 7.2 / 71 | 243 |
+| 154 | 73,000 | 0 | 2.5 / 22 | 135 |
+| 154 | 146,300 | 2.3%; 24% with the stadium | 14 / over 10,000 | over 10,000 |
+
+Those ran with `replication.pace-us=5000`. The later one-core runs on 12 and 48 servers, with defaults, were no better, and at the higher rate worse; the machines were others.
 
 The machines matter. Their network is a tunnel that runs on the same single core, and the host throttles that core. At
 950 operations a second a machine was about 80% busy, 13 points of it stolen, while the JVM used 21 to 27%. A bare TCP
@@ -69,3 +79,44 @@ At 154 servers and half the load, one zone was cut off for 28 s. No checked answ
 afterwards, but 5,211 queries, 0.3% of those in that time, failed for want of a majority. The errors name one server in a
 surviving zone, which lost half its core to the host in those seconds, so its ranges had one sound replica. We did not
 confirm that all the failures were its.
+
+## 400 servers
+
+### What a sparse link costs
+
+Every home writes to every ground leader, so 400 servers have 160,000 links, each with a call every two seconds. Counted on one server's
+sockets during a load, half the packets were bare acknowledgements: a reply comes too late to carry one, and nothing follows it. Each
+of those packets is at least one more in the tunnel. At 2,900 packets a second each way, a one-core machine had no idle time left, with the JVM at a quarter of it.
+Cutting the batches of a lone write from 18 to 7 ([packets.md](packets.md)) left this part alone. Relaying steps along a grid would make links 20 times denser for
+twice the hops; by arithmetic that is still too sparse to batch, so we did not build it.
+
+### Loading
+
+| Try, on one-core machines | Items a second | What we saw |
+|---|---|---|
+| Batches of 4,000, in runs of 200 neighbours | 80,000 | A batch waits for the last of 400 servers, about 2 s. Over 1 s counted as slow, so the window stayed at one batch. |
+| Slow means 1 s more than the quickest | 80,000, beside a second layout made by mistake | One item a packet saturated the machines. |
+| And runs of 4,000 | 100,000 rising to 240,000 | Machines half idle |
+| Batches and runs of 40,000 | 500,000, then none | A run swamped one range. All loaders waited for it, so the import seemed over, and its writes set off splits by load. |
+| Batches of 40,000, runs of 4,000 (kept) | 410,000 | One stall of over a minute, as other machines joined the network, made one loader of 40 give up. |
+| The same, two cores a server and twice the loaders | 1,200,000 | No stall |
+
+A file in random order has no runs, and was not tried at this size.
+
+### Not solved
+
+- **A server that reaches only some others.** Three machines lost part of their links. Two of them, in different zones, held a load at
+  50,000 items a second while `status` said healthy; destroying them freed it. Their homes could not reach some ground, and kept their leaderships.
+  A home should give up leading when ground that others reach stays silent to it.
+- **Bulk writes into hot ground.** Undoing a run's writes, which are mostly in the hot 1%, kept a few one-core servers saturated and their ranges changing leaders for as long as we
+  watched, a minute and a half. One refused about 15,000 resent writes a second.
+- **The layout at 1,000.** The simulator lays it out in 37 s, with unlimited CPU. On real machines, ten servers to eight cores, it made 4,800 moves in 28 s, and then the control range
+  lost its leader repeatedly for two minutes. We did not find out why. All 1,000 servers report and show signs of life to three, whose machines they shared.
+- **The peak itself.** Load machines of four cores could not send 8,000 operations a second each to 400 servers: failures ranged from 19,000 to a million by machine, and their own handshakes took
+  up to 2 s. We cannot say what the servers would have done.
+
+### A check that we spoiled
+
+The five-minute run at the full peak flagged 8,212 of 572,755 answers. To count the servers of 1 km searches we had started three more benches, with only queries and another number of shards. Finding no marker
+of theirs, they spent the whole run putting all 20 million bikes back where they were generated. All 470 examples that the run kept are bikes, and those that we read had been moved by the run and were then elsewhere, as that
+would cause. This does not prove that all 8,212 are. The next run had no such process, and none of its 153,172 checked answers was wrong, but it had half the load and half the items. Its zone was cut off just as the load ended, and so shows nothing.
