@@ -69,6 +69,40 @@ run differ by more than that, and the compiler is still at work in the early one
 That gain did not hold at a higher rate. At 35,000 moves a second, 53acccd had a longer tail than f69473f and took up to a seventh more CPU,
 in five alternating runs of five ([figures](../docs/performance.md#moves)). We suspected the adaptive pace, but fixing it at 400 µs changed nothing.
 
+## Merges in the tail
+
+Most of that longer tail came from merges. After each run the benchmark undoes its writes, in a burst of about two seconds. A range splits once it has been
+hot for half a second, so each burst split some ten ranges, and 37 became 61 to 74. The release split none. The pieces merged 20 s later, inside
+the next run's window, and a merge holds up the writes of its right half. One run at 35,000 moves a second, with the range count as the status showed it:
+
+| Second | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|
+| Ranges | 74 | 74 | 74 | 74 | 70 | 54 | 40 | 38 |
+| p99, ms | 44 | 52 | 53 | 183 | 309 | 186 | 92 | 49 |
+
+All four runs that we watched had that shape. Any user who writes in bursts would meet it too, so we changed the server and left the benchmark alone.
+On three servers or fewer, pieces cannot move and a split only spreads the leading. There the load must now last 5 s (29f7b0d). We tried no other length.
+
+| Six runs side by side | Median CPU, µs | Median p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 85 | 10.4 | 108, 163, 148, 124, 135, 651 |
+| After | 80 | 9.4 | 45, 161, 84, 84, 46, 97 |
+
+Three more runs after the change, watched by the second, kept their 37 ranges and had a p99 of 130, 25 and 47 ms.
+
+| Wrong guess | What we saw |
+|---|---|
+| The adaptive pace | Fixed at 400 µs, p99 was 112, 124 and 143 ms, against 311, 100 and 139. |
+| Longer collections, from `SpareArrays` | In one run each, the last 14 pauses of each server took up to 32 ms, against the release's 102. |
+| Frugal replication turning on under load | It was on in 0.8% of one server's checks, mostly during stalls. We did not run with it off. |
+
+Three things are open:
+
+- A larger cluster still splits on a burst, since a crowd needs its pieces early, and so still pays for the merges.
+- Without merges p99 is still mostly above the release's 44 to 65 ms (112 in its first run after loading). We have not found why.
+- `GroundPace` does hold calls back during a stall, up to 1,000 times a second on one server. Whether that lengthens the stall is not measured,
+  and neither is the effect of `Bursts` or of the log's wider rule for spacing syncs.
+
 ## Inserts
 
 Applying an insert to ground that is out of the cache took 2.8 µs. Walking down to the blocks of 16 steps together (`Descent`) made it
