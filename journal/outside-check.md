@@ -38,7 +38,7 @@ in both cases (`StatusTest`). No item was at risk.
 
 We expected violations of the rules that depend on time, the refusals from 5 s and the former owners. There were none.
 
-The last two runs were on eca4f8a, side by side with the linters and the test suite, each with all 14 faults. All five promises held.
+Two more runs were on eca4f8a, side by side with the linters and the test suite, each with all 14 faults. All five promises held.
 
 | Seed | Servers | Writes saved | Searches | Moves under a search | Splits, merges, replica moves | Violations |
 |---|---|---|---|---|---|---|
@@ -46,6 +46,80 @@ The last two runs were on eca4f8a, side by side with the linters and the test su
 | 102 | 6 | 101,345 | 30,499 | 30,087 | 92, 55, 305 | 0 |
 
 The same code passed all 709 tests, with 2,000 seeds. The linters refused one loop in a test, which the next commit of code rewrites.
+
+## After the changes to leases, elections, merges, memory and the wire
+
+The checker is the release's, apart from two comments. Each run of `./meander check --seed S --nodes N` had all 14 faults once,
+and none was repeated. Each had four to six cores, which other load shared. d263637 is the last change to the product.
+
+| Seed | 201 | 202 | 203 | 204 | 205 |
+|---|---|---|---|---|---|
+| Commit | e0b4255 | e0b4255 | 29f7b0d | 29f7b0d | d263637 |
+| Servers | 6 | 9 | 3 | 6 | 6 |
+| Promises 1 to 5 | held | held | held | held | held |
+| Writes saved | 99,953 | 116,592 | 92,827 | 92,143 | 103,002 |
+| Writes refused | 12,510 | 7,777 | 14,678 | 10,081 | 14,543 |
+| Writes of unknown outcome | 837 | 711 | 853 | 862 | 972 |
+| Searches answered | 33,368 | 36,985 | 29,538 | 30,332 | 33,437 |
+| Moves under a search | 70,323 | 69,596 | 40,457 | 51,179 | 51,139 |
+| Those between ranges with no server in common | 2,653 | 5,708 | 0 | 2,775 | 2,354 |
+| Splits, merges, replica moves | 91, 61, 342 | 109, 64, 447 | 86, 54, 133 | 89, 51, 291 | 96, 65, 322 |
+| Searches of ground without a majority | 310 | 305 | 412 | 327 | 465 |
+| Writes to it | 2,170 | 1,279 | 7,235 | 2,593 | 3,156 |
+| Empty, old and damaged disks rebuilt | 1, 1, 1 | 1, 1, 1 | 1, 1, 1 | 1, 1, 1 | 1, 1, 1 |
+| Searches with every other server frozen | 35 | 48 | none to freeze | 48 | 0 |
+| Writes saved in the stadium | 18,456 | 23,015 | 17,407 | 18,024 | 20,001 |
+| Those on its one point | 9,040 | 11,445 | 8,768 | 8,871 | 9,941 |
+| Searches there | 2,722 | 2,821 | 2,316 | 2,449 | 2,868 |
+| Most ranges that held that point | 7 | 7 | 6 | 7 | 7 |
+
+The verdicts do not count the stadium, so its rows are counted from the records. In each run its point merged back into one range
+between crowds. In seed 205 all 48 probes beside frozen servers succeeded, but their range moved a replica around then, so the judge
+left them out. Promise 5 rests there on 18,647 traced searches.
+
+`./meander test` passed on e0b4255 from a fresh clone on two cores, in 8 min 13 s with a warm Maven cache, and on 29f7b0d on four.
+Of 842 and 843 tests it skipped one, which needs `npm ci` first. The README's usage commands ran on e0b4255, with another port and folder.
+
+### New promises on real processes
+
+Single runs on e0b4255. The counts used six servers with 100,000 items, once upgraded from the release and once new. Items were
+inserted, moved and deleted through a killed zone, a pause, an empty disk, a home without a majority and a kill of every server.
+
+| Tried | Result |
+|---|---|
+| Six servers of f69473f killed after 10,000 moves, and started on the new code | The export of 100,000 items is the same, and so are 500 gets with their versions. |
+| A new client against old servers, and the reverse | Refused with both version numbers, and exit code 5 |
+| `ZCARD` of a layer whose items only move | 1,781 answers, all exactly 100,000 |
+| `ZCARD` of a layer that only grows | 1,776 answers, all between what had been acknowledged and what had been sent |
+| `ZCARD` while a home has no majority | `ERR unavailable`, naming the range |
+| `ZCARD`, an export and a search of the globe afterwards | Equal for all three layers, also after 50 writes of unknown outcome |
+| One client offered 600,000 small calls a second for 8 s | 2.3 million succeed and 2.5 million are `OVERLOADED`. The longest takes 0.7 s. |
+| The same with all three servers frozen | All 4.8 million calls fail. The longest takes 10.6 s, which is 0.6 s past the timeout. |
+
+The upgrade, the refusals and the counts were repeated on d263637, with 1,829 more right answers and no wrong one.
+
+That slow ground costs only its own writers was not tried on real processes. The check shows only that other ground took
+1,929 to 4,967 writes a run, on six or nine servers, while some had no majority.
+
+### The demo's stadium split late, or never
+
+No answer was wrong, so no check noticed. `./meander demo` on ten cores:
+
+| Code | First split after the gates open | Splits |
+|---|---|---|
+| f69473f | 3 s | 13 |
+| e0b4255 | none in 33 s | 0 |
+| e0b4255, again | 18 s, which is 30 s after the restart | 18 |
+| e0b4255, with a wait of 5 s between the load and the kill | 3 s | 18 |
+| d263637 | 3 s | 10, after 146 in the warm-up |
+
+The demo kills every server as soon as its load ends, and a layout now outlives its leader. The count of items from before
+the import did not: `BulkImport` took it anew, so the new leader waited for items that had already come. For 30 s it took
+the import to be flowing, and writes caused no splits by load. The run with no split probably lost that leader too, in the demo's second kill.
+d263637 logs the count with the import (`BulkImportTest`).
+
+The one run after that fix showed 146 splits, 143 merges and 41 replica moves by the end of its first second, before the crowd came.
+No call failed. The other runs had at most 3 splits by then, and the cause is not known.
 
 ## By hand
 
