@@ -111,15 +111,16 @@ No answer was wrong, so no check noticed. `./meander demo` on ten cores:
 | e0b4255 | none in 33 s | 0 |
 | e0b4255, again | 18 s, which is 30 s after the restart | 18 |
 | e0b4255, with a wait of 5 s between the load and the kill | 3 s | 18 |
-| d263637 | 3 s | 10, after 146 in the warm-up |
+| d263637, twice | 3 s | 10 and 11, after 146 and 138 before the crowd |
 
 The demo kills every server as soon as its load ends, and a layout now outlives its leader. The count of items from before
 the import did not: `BulkImport` took it anew, so the new leader waited for items that had already come. For 30 s it took
 the import to be flowing, and writes caused no splits by load. The run with no split probably lost that leader too, in the demo's second kill.
 d263637 logs the count with the import (`BulkImportTest`).
 
-The one run after that fix showed 146 splits, 143 merges and 41 replica moves by the end of its first second, before the crowd came.
-No call failed. The other runs had at most 3 splits by then, and the cause is not known.
+Both runs after that fix showed about 140 splits and as many merges by the end of their first second, before the crowd came.
+No call failed, and the runs on e0b4255 had at most 3 splits by then. The cause is not known. An untested guess is that the import's
+writes, replayed from the log at the restart, count as load against the demo's very low `range.hot-writes`.
 
 ## By hand
 
