@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Users have folders like these. If one stops opening, change the code and never the archive. */
@@ -31,10 +33,11 @@ class FormatOneTest {
         assertOpens(cluster, unpack("format-1.zip", cluster));
     }
 
-    @Test
-    void soDoesOneThatExpectsAnImport(@TempDir Path dir) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1-expected-import.zip", "format-1-items-before.zip"})
+    void soDoesOneThatExpectsAnImport(String archive, @TempDir Path dir) throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
-        List<Item> items = unpack("format-1-expected-import.zip", cluster);
+        List<Item> items = unpack(archive, cluster);
         Path data = cluster.folder("n1").resolve("data");
         assertThat(contents(data.resolve("log"))).contains(stored(SampleFolder.LATE_IMPORT));
         assertThat(contents(data.resolve("catalog")))
