@@ -47,3 +47,17 @@ control range's servers, so all newcomers pulled whole maps from those three. Si
 
 Not sliced: taking in a layout's sample of 200,000 keys, and encoding a status with its ranges. The longest task during a
 layout took 33 ms.
+
+## When an import is over, for a leader that did not see it begin
+
+While an import flows, writes split no range. Once the expected import was logged, a new leader took it up with everything then held as its starting count. A finished
+import thus seemed not to have begun, and counted as flowing for 30 s more. The demo restarts its servers right after loading, and showed it: its stadium split 17 s late in one
+run and never in another, against 13 splits at f69473f. No test had noticed.
+
+| Option | Result |
+|---|---|
+| The demo waits 5 s before its restart | A split 3 s after the crowd arrives, but any real restart keeps the fault |
+| Log the count of items before the import with it (d263637, kept) | The same 3 s. It adds one optional stored field. |
+
+We did not foresee its price: the demo now makes about 140 splits and merges just after its restart, where it made at most 3. No call fails. We guess that replayed writes count as
+load, which the stale import used to hide; that is untested.
