@@ -24,7 +24,6 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "import", description = "Load a CSV, TSV, GeoJSON or JSON Lines file. Safe to run twice.")
 final class ImportCommand extends ClientCommand implements Report {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
-
     /** A file this small is loaded before its ranges could be laid out. */
     private static final long MIN_LAYOUT_BYTES = 1 << 20;
 
@@ -148,9 +145,7 @@ final class ImportCommand extends ClientCommand implements Report {
                 layOut(client);
             }
             Loader loader = new Loader(
-                    List.of(client.async()::batch, second.async()::batch),
-                    client.readMap(ClusterMap::serverCount),
-                    PATIENCE);
+                    List.of(client.async()::batch, second.async()::batch), client.readMap(ClusterMap::serverCount));
             transfer(in, loader, loader::finish, loader::saved);
         }
     }

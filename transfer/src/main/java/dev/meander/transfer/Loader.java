@@ -40,6 +40,10 @@ public final class Loader implements Consumer<Row> {
      */
     private static final long SLOW_NANOS = 1_000_000_000;
 
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    /** A large cluster has more to go wrong, takes longer to come back, and its imports are dearer to begin again. */
+    private static final Duration PATIENCE_PER_SERVER = Duration.ofSeconds(2);
+
     /** {@link dev.meander.client.AsyncClient#batch}. */
     public interface Sender {
         CompletableFuture<List<Outcome>> batch(List<Write> writes);
@@ -63,12 +67,20 @@ public final class Loader implements Consumer<Row> {
     /**
      * @param senders share the rows
      * @param servers in the cluster
-     * @param patience how long to go on retrying while nothing is saved
      */
-    public Loader(List<Sender> senders, int servers, Duration patience) {
+    public Loader(List<Sender> senders, int servers) {
+        this(senders, servers, patienceFor(servers));
+    }
+
+    Loader(List<Sender> senders, int servers, Duration patience) {
         this.senders = List.copyOf(senders);
         this.patience = patience;
         this.batchRows = Math.clamp((long) ROWS_PER_SERVER * servers, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
+    }
+
+    /** How long to go on retrying while nothing is saved. */
+    static Duration patienceFor(int servers) {
+        return PATIENCE.plus(PATIENCE_PER_SERVER.multipliedBy(servers));
     }
 
     /** Blocks while the window is full. Throws {@link MeanderException} once it has given up on a row. */

@@ -78,6 +78,12 @@ class LoaderTest {
     }
 
     @Test
+    void aLargerClusterIsWaitedForLonger() {
+        assertThat(Loader.patienceFor(3)).isBetween(Duration.ofMinutes(1), Duration.ofMinutes(2));
+        assertThat(Loader.patienceFor(400)).isGreaterThan(Duration.ofMinutes(10));
+    }
+
+    @Test
     void aLargerClusterGetsLargerBatches() {
         assertThat(batchSizes(3, 10_000)).containsExactly(4000, 4000, 2000);
         assertThat(batchSizes(400, 50_000)).containsExactly(40_000, 10_000);

@@ -30,7 +30,6 @@ public final class Stock {
     private static final String CHANGED = "changed";
     private static final int RUN_ITEMS = 4000;
     private static final int SAMPLE_SIZE = 200_000;
-    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
     private static final Duration LAYOUT_PATIENCE = Duration.ofMinutes(10);
     private static final Duration SHARD_PATIENCE = Duration.ofMinutes(30);
     // A prime above any number of runs, so its multiples visit every run once.
@@ -147,7 +146,7 @@ public final class Stock {
     }
 
     private Loader loader(MeanderClient client) {
-        return new Loader(List.of(client.async()::batch), servers(), WRITE_PATIENCE);
+        return new Loader(List.of(client.async()::batch), servers());
     }
 
     private int servers() {

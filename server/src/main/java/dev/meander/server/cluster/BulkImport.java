@@ -16,7 +16,13 @@ final class BulkImport {
     private static final long LAYOUT_NANOS_PER_SERVER = Timing.SECOND / 2;
     private static final long START_NANOS = 40 * Timing.SECOND;
     private static final long STALL_NANOS = 30 * Timing.SECOND;
+    /** Every loader waits for the slowest server, so stalls grow with the cluster. */
+    private static final long STALL_NANOS_PER_SERVER = Timing.SECOND / 2;
+
     private static final long PAUSE_NANOS = 3 * Timing.SECOND;
+    /** The number of items is an estimate. From this share of it on, a pause is more likely the end than a stall. */
+    private static final double NEARLY_DONE = 0.97;
+
     private static final double DONE = 0.999;
     /** Less growth than this is ordinary traffic. */
     private static final long STEP_ITEMS = 10_000;
@@ -24,6 +30,7 @@ final class BulkImport {
     final Forecast forecast;
 
     private final long layoutEndNanos;
+    private final long stallNanos;
     private long itemsBefore;
     private long items;
     private long grewNanos;
@@ -31,6 +38,7 @@ final class BulkImport {
 
     BulkImport(ExpectedImport expected, Policy policy, int servers, long nowNanos) {
         layoutEndNanos = nowNanos + LAYOUT_NANOS + servers * LAYOUT_NANOS_PER_SERVER;
+        stallNanos = STALL_NANOS + servers * STALL_NANOS_PER_SERVER;
         forecast = forecast(expected, policy);
         itemsBefore = expected.hasItemsBefore() ? expected.getItemsBefore() : -1;
         items = itemsBefore;
@@ -48,7 +56,8 @@ final class BulkImport {
     }
 
     boolean isFlowing(long nowNanos) {
-        return nowNanos - grewNanos < (started ? PAUSE_NANOS : STALL_NANOS);
+        boolean nearlyDone = items - itemsBefore >= NEARLY_DONE * forecast.items();
+        return nowNanos - grewNanos < (nearlyDone ? PAUSE_NANOS : stallNanos);
     }
 
     static long itemsIn(List<RangeState> ranges) {
@@ -69,6 +78,6 @@ final class BulkImport {
             started = true;
         }
         return held - itemsBefore < DONE * forecast.items()
-                && (started ? nowNanos - grewNanos < STALL_NANOS : nowNanos < layoutEndNanos + START_NANOS);
+                && (started ? nowNanos - grewNanos < stallNanos : nowNanos < layoutEndNanos + START_NANOS);
     }
 }
