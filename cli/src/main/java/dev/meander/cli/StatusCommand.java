@@ -8,6 +8,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.gateway.json.Json;
 import dev.meander.wire.ClusterStatus;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,11 +27,7 @@ final class StatusCommand extends ClientCommand {
     public Integer call() throws InterruptedException {
         ClusterStatus status;
         try (MeanderClient client = cluster.connect()) {
-            long startNanos = System.nanoTime();
-            while (System.nanoTime() - startNanos < waitSeconds * 1e9 && !isHealthy(client)) {
-                Thread.sleep(200);
-            }
-            status = client.status();
+            status = firstHealthy(client::status, waitSeconds);
         }
         if (json) {
             terminal().print(Json.status(status));
@@ -40,15 +37,21 @@ final class StatusCommand extends ClientCommand {
         return (waitSeconds > 0 ? isHealthy(status) : status.getServing()) ? Exit.OK : Exit.UNAVAILABLE;
     }
 
-    private static boolean isHealthy(MeanderClient client) {
-        try {
-            return isHealthy(client.status());
-        } catch (MeanderException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
-                throw e;
+    /** The first healthy status within the time, or else the one at its end. */
+    static ClusterStatus firstHealthy(Supplier<ClusterStatus> ask, int seconds) throws InterruptedException {
+        for (long start = System.nanoTime(); System.nanoTime() - start < seconds * 1e9; Thread.sleep(200)) {
+            try {
+                ClusterStatus status = ask.get();
+                if (isHealthy(status)) {
+                    return status;
+                }
+            } catch (MeanderException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
             }
-            return false;
         }
+        return ask.get();
     }
 
     private static boolean isHealthy(ClusterStatus status) {

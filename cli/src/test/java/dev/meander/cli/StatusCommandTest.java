@@ -1,0 +1,26 @@
+package dev.meander.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.wire.ClusterStatus;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatusCommandTest {
+    private final ClusterStatus healthy =
+            ClusterStatus.newBuilder().setServing(true).build();
+    private final ClusterStatus electing = ClusterStatus.getDefaultInstance();
+
+    @Test
+    void aWaitEndsWithTheHealthyStatusThoughASplitFollowsAtOnce() throws InterruptedException {
+        Iterator<ClusterStatus> answers = List.of(electing, healthy, electing).iterator();
+        assertThat(StatusCommand.firstHealthy(answers::next, 600)).isEqualTo(healthy);
+    }
+
+    @Test
+    void withoutAWaitTheFirstAnswerCounts() throws InterruptedException {
+        Iterator<ClusterStatus> answers = List.of(electing, healthy).iterator();
+        assertThat(StatusCommand.firstHealthy(answers::next, 0)).isEqualTo(electing);
+    }
+}
