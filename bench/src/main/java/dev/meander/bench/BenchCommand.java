@@ -55,6 +55,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--ramp-to", paramLabel = "N", description = "Raise the rate evenly to this by the end.")
     private @Nullable Double lastRate;
 
+    @Option(
+            names = "--rate-at",
+            split = ",",
+            paramLabel = "SECOND=N",
+            description = "Reach this rate at this second, evenly from the one before.")
+    private Map<Double, Double> laterRates = new LinkedHashMap<>();
+
     @Option(names = "--duration", paramLabel = "SECONDS", description = "How long is measured. Default: 30.")
     private double seconds = 30;
 
@@ -138,8 +145,9 @@ public final class BenchCommand implements Callable<Integer> {
                         || (replay == null
                                 && startAt == null
                                 && lastRate == null
+                                && laterRates.isEmpty()
                                 && target.shard().equals(Shard.WHOLE)),
-                "--ceiling does not go with --replay, --ramp-to, --start-at or --shard");
+                "--ceiling does not go with --replay, --ramp-to, --rate-at, --start-at or --shard");
         checkArgument(
                 save == null
                         || (Files.isDirectory(save.toAbsolutePath().resolveSibling(".")) && !Files.isDirectory(save)),
@@ -170,12 +178,19 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Result runOnce(Bench bench, World world, Stock stock, Pace pace) throws InterruptedException {
-        stock.beginChanges();
+        boolean undoes = mix.writes() && !noUndo;
+        if (undoes) {
+            stock.putBikesBack();
+        }
+        Generated traffic = new Generated(world, mix, stadium, pace, target.shard(), stock.isAsGenerated());
+        if (mix.writes()) {
+            stock.beginChanges();
+        }
         output.progress("Running at %,.0f operations a second, after %.0f s of warm-up"
-                .formatted(pace.firstRate(), pace.warmUpSeconds()));
-        Bench.Run run = bench.run(new Generated(world, mix, stadium, pace, target.shard()), start(), watch(bench));
+                .formatted(pace.rateAt(0), pace.warmUpSeconds()));
+        Bench.Run run = bench.run(traffic, start(), watch(bench));
         try {
-            if (!noUndo) {
+            if (undoes) {
                 output.progress("Undoing the run's writes");
                 stock.endChanges(run.undo(stock));
             }
@@ -218,7 +233,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Pace pace(double firstRate) {
-        return new Pace(firstRate, lastRate == null ? firstRate : lastRate, warmUp(10), seconds);
+        Pace pace = Pace.steady(firstRate, warmUp(10), seconds).through(laterRates);
+        return lastRate == null ? pace : pace.through(Map.of(seconds, lastRate));
     }
 
     private double warmUp(double byDefault) {

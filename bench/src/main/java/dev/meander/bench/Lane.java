@@ -129,6 +129,9 @@ final class Lane {
         } else {
             tally.add(Count.ITEMS_RETURNED, answer.size());
             tally.record(Spread.SERVERS, answer.serversContacted());
+            if (query.limit() == 0 && query.radiusMeters() == 1000) {
+                tally.record(Spread.SERVERS_1KM, answer.serversContacted());
+            }
         }
     }
 

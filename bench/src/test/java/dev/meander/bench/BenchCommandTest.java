@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.bench.world.World;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.Search;
+import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,13 +19,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The commands against real server processes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BenchCommandTest {
     @TempDir
     static Path dir;
@@ -42,6 +48,7 @@ class BenchCommandTest {
     }
 
     @Test
+    @Order(1) // It needs the layers to itself.
     void shardsRunTheMixAndLeaveTheDataAsItWasAndLostItemsAreNoticed() {
         String mix = "--items 4000 --rate 200 --warmup 1 --duration 2 --stadium --stadium-at 0 --stadium-ramp 1";
         CompletableFuture<JsonNode> other = CompletableFuture.supplyAsync(
@@ -75,6 +82,27 @@ class BenchCommandTest {
         JsonNode wide =
                 bench(1, "--items 4000 --no-load --queries-only --radius 50000 --rate 10 --warmup 0 --duration 1");
         assertThat(wide.get("problems").get(0).asString()).contains("-0 is missing");
+    }
+
+    @Test
+    void aRunOfQueriesWritesNothingAndAllowsForBikesThatAnEarlierRunMoved() {
+        String run = "--items 1000 --seed 2 --warmup 0 --duration 1 --rate 200 ";
+        bench(0, run + "--writes-only --write-shares 1,0,0,0 --no-undo");
+        Position centre = new World(2, 1000).centres().getFirst();
+        Search city = Search.circle(centre.lat(), centre.lon(), 100_000);
+        try (MeanderClient client = cluster.connect()) {
+            List<Long> versions = client.search(city).items().stream()
+                    .map(Item::version)
+                    .sorted()
+                    .toList();
+            JsonNode queries = bench(0, run + "--queries-only --radius 1000");
+            assertThat(queries.get("checked").asLong()).isGreaterThan(20);
+            assertThat(queries.get("servers_1km_p99").asLong()).isPositive();
+            assertThat(client.search(city).items())
+                    .hasSizeGreaterThanOrEqualTo(1000)
+                    .extracting(Item::version)
+                    .containsExactlyInAnyOrderElementsOf(versions);
+        }
     }
 
     @Test

@@ -65,8 +65,8 @@ final class DemoCommand extends Subcommand {
         stadium.shape = Stadium.Shape.cell;
         stadium.atSeconds = DemoShow.STADIUM_AT;
         stadium.rampSeconds = DemoShow.STADIUM_RAMP;
-        Pace pace = new Pace(rate, rate, WARM_UP_SECONDS, DemoShow.SECONDS);
-        Generated traffic = new Generated(world, new Mix(), stadium, pace, Shard.WHOLE);
+        Pace pace = Pace.steady(rate, WARM_UP_SECONDS, DemoShow.SECONDS);
+        Generated traffic = new Generated(world, new Mix(), stadium, pace, Shard.WHOLE, true);
         try (DemoCluster cluster = new DemoCluster(SERVERS, port, loadSettings())) {
             try {
                 return run(cluster, world, traffic, surgeSettings(stadium));

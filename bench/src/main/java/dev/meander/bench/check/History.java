@@ -71,7 +71,7 @@ public final class History {
         }
         List<Version> possible = new ArrayList<>(2);
         if (settled == Long.MIN_VALUE) {
-            if (!workload.knowsInitialStates()) {
+            if (!workload.knowsInitialState(item)) {
                 return Optional.empty();
             }
             possible.add(new Version(workload.initial(item), settled, settled));

@@ -34,8 +34,10 @@ public final class Figures {
         if (total.spread(Spread.WATCHED).getTotalCount() > 0) {
             figures.put("watched_p999_ms", total.millis(Spread.WATCHED, 99.9));
         }
-        figures.put("servers_mean", round(total.spread(Spread.SERVERS).getMean()));
-        figures.put("servers_p99", total.spread(Spread.SERVERS).getValueAtPercentile(99));
+        for (Spread spread : List.of(Spread.SERVERS, Spread.SERVERS_1KM)) {
+            figures.put(name(spread) + "_mean", round(total.spread(spread).getMean()));
+            figures.put(name(spread) + "_p99", total.spread(spread).getValueAtPercentile(99));
+        }
         figures.put("client_cpu_us_per_op", ratio(total.count(Count.CLIENT_CPU_MICROS), total.operations()));
         long serverMicros = total.count(Count.SERVER_CPU_MICROS);
         if (serverMicros > 0) {

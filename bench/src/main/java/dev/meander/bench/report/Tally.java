@@ -43,7 +43,9 @@ public final class Tally {
         WRITE,
         /** How late the bench itself sent an operation. */
         SEND_LAG,
-        SERVERS
+        SERVERS,
+        /** Servers contacted by a search for everything within 1 km. */
+        SERVERS_1KM
     }
 
     /** The form in a file: each histogram in HdrHistogram's compressed encoding. */

@@ -24,8 +24,10 @@ public final class Generated implements Workload {
     final Shard shard;
     // Unique, so that what an interrupted run left behind is not taken for this run's.
     private final String ownPrefix;
+    private final boolean bikesAsGenerated;
 
-    public Generated(World world, Mix mix, Stadium stadium, Pace pace, Shard shard) {
+    /** {@code bikesAsGenerated} is false if an earlier run may have left the bikes anywhere. */
+    public Generated(World world, Mix mix, Stadium stadium, Pace pace, Shard shard, boolean bikesAsGenerated) {
         mix.check();
         stadium.check();
         this.world = world;
@@ -33,6 +35,7 @@ public final class Generated implements Workload {
         this.stadium = stadium;
         this.pace = pace;
         this.shard = shard;
+        this.bikesAsGenerated = bikesAsGenerated;
         ownPrefix = Long.toString(ThreadLocalRandom.current().nextLong(1L << 41), 36) + ".";
     }
 
@@ -78,8 +81,8 @@ public final class Generated implements Workload {
     }
 
     @Override
-    public boolean knowsInitialStates() {
-        return true;
+    public boolean knowsInitialState(long item) {
+        return bikesAsGenerated || !isGeneratedBike(item);
     }
 
     @Override
@@ -101,8 +104,10 @@ public final class Generated implements Workload {
     }
 
     private boolean vouchesFor(long item) {
-        return item >= world.items()
-                || !layer(item).equals(Layers.BIKES)
-                || shard.owns(world.layers().bikesBefore(item));
+        return !isGeneratedBike(item) || shard.owns(world.layers().bikesBefore(item));
+    }
+
+    private boolean isGeneratedBike(long item) {
+        return item < world.items() && layer(item).equals(Layers.BIKES);
     }
 }

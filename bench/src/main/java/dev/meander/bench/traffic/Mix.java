@@ -47,6 +47,10 @@ public final class Mix {
     @Option(names = "--layer", paramLabel = "LAYER", description = "With --radius: only this layer.")
     public @Nullable String layer;
 
+    public boolean writes() {
+        return writeShare() > 0;
+    }
+
     double writeShare() {
         return writesOnly ? 1 : queriesOnly ? 0 : writePercent / 100;
     }

@@ -106,7 +106,7 @@ public final class Replay implements Workload {
     }
 
     @Override
-    public boolean knowsInitialStates() {
+    public boolean knowsInitialState(long item) {
         return false;
     }
 

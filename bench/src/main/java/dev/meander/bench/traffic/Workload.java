@@ -22,8 +22,8 @@ public interface Workload {
 
     String id(long item);
 
-    /** Whether {@link #initial} is to be trusted. If not, an item may be anywhere until a write of it is saved. */
-    boolean knowsInitialStates();
+    /** Whether {@link #initial} is to be trusted. If not, the item may be anywhere until a write of it is saved. */
+    boolean knowsInitialState(long item);
 
     /** Before the run; null if it did not exist. */
     @Nullable

@@ -63,13 +63,22 @@ public final class Stock {
         }
     }
 
-    /** Before a run: puts back the bikes that an unfinished run may have left anywhere. */
-    public void beginChanges() {
-        if (!marker(shard.toString()).equals(Optional.of(AS_GENERATED))) {
+    public boolean isAsGenerated() {
+        return marker(shard.toString()).equals(Optional.of(AS_GENERATED));
+    }
+
+    /** Puts back the bikes that an earlier run may have left anywhere. */
+    public void putBikesBack() {
+        if (!isAsGenerated()) {
             progress.accept("Putting the bikes back where they were generated");
             long bikes = shard.size(world.layers().bikesBefore(world.items()));
-            save(LongStream.range(0, bikes).mapToObj(n -> put(world.layers().itemOfBike(shard.nth(n)))));
+            endChanges(
+                    LongStream.range(0, bikes).mapToObj(n -> put(world.layers().itemOfBike(shard.nth(n)))));
         }
+    }
+
+    /** Before a run that writes. */
+    public void beginChanges() {
         mark(shard.toString(), CHANGED);
     }
 

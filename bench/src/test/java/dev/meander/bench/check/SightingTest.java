@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class SightingTest {
     private final World world = new World(1, 20_000);
     private final Generated workload =
-            new Generated(world, new Mix(), new Stadium(), new Pace(1, 1, 0, 1), new Shard(0, 2));
+            new Generated(world, new Mix(), new Stadium(), Pace.steady(1, 0, 1), new Shard(0, 2), true);
     private final Position centre = world.centres().getFirst();
     private final WriteLog log = new WriteLog();
     private final List<Item> answer = new ArrayList<>(LongStream.range(0, world.items())

@@ -98,8 +98,18 @@ class GeneratedTest {
                 .hasSize(1000);
     }
 
+    @Test
+    void theRatePassesThroughTheGivenOnesAndStaysAtTheLast() {
+        Pace pace = Pace.steady(1000, 0, 4).through(Map.of(1.0, 1000.0, 2.0, 9000.0, 3.0, 3000.0));
+        Map<Long, Long> bySecond =
+                only(Operation.class, new Generated(world, new Mix(), stadium, pace, Shard.WHOLE, true), 0, 1).stream()
+                        .collect(groupingBy(operation -> operation.atNanos() / 1_000_000_000, counting()));
+        Map.of(0L, 1000L, 1L, 5000L, 2L, 6000L, 3L, 3000L)
+                .forEach((second, count) -> assertThat(bySecond.get(second)).isCloseTo(count, withinPercentage(10)));
+    }
+
     private Generated plan(Shard shard) {
-        return new Generated(world, new Mix(), stadium, new Pace(20_000, 20_000, 0, 10), shard);
+        return new Generated(world, new Mix(), stadium, Pace.steady(20_000, 0, 10), shard, true);
     }
 
     private long matches(Generated plan, Query query) {
