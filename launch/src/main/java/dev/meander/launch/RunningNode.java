@@ -40,6 +40,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     final CompletableFuture<End> ended = new CompletableFuture<>();
     private final Consumer<Throwable> crash;
     private @Nullable FileDisk disk;
+    private @Nullable StallWatch watch;
     private volatile @Nullable Node node;
 
     RunningNode(Security security, Consumer<Throwable> crash) {
@@ -69,6 +70,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                     },
                     runtime);
             CompletableFuture.anyOf(started, ended).join();
+            watch = new StallWatch(runtime, stall -> LOG.warn("{}", stall));
         } catch (DamagedDiskException e) {
             rebuild(Messages.of(e));
         } catch (CompletionException e) {
@@ -145,6 +147,9 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     @Override
     public void close() {
+        if (watch != null) {
+            watch.close();
+        }
         runtime.close();
         if (disk != null) {
             disk.close();

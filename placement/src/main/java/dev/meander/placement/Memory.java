@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * changes hands over many rounds. Losing this costs only a little planning.
  */
 public final class Memory {
-    public static final Memory NONE = new Memory(0, 0, 0, new TreeMap<>(), Adjacency.NONE, Set.of());
+    public static final Memory NONE = new Memory(0, 0, 0, 0, new TreeMap<>(), Adjacency.NONE, Set.of());
 
     /** Kept by span, so that the pieces of a split inherit it. */
     record Goal(Span span, List<Long> nodes) {}
@@ -22,6 +22,9 @@ public final class Memory {
     final int round;
     /** The rounds in a row that found nothing to do. */
     final int quietRounds;
+
+    /** Those that found little to do. */
+    final int calmRounds;
     /** Identifies the servers that the goals were chosen among. */
     final long membership;
 
@@ -34,6 +37,7 @@ public final class Memory {
     Memory(
             int round,
             int quietRounds,
+            int calmRounds,
             long membership,
             NavigableMap<Key, Goal> goals,
             Adjacency ground,
@@ -41,6 +45,7 @@ public final class Memory {
         this.dealing = dealing;
         this.round = round;
         this.quietRounds = quietRounds;
+        this.calmRounds = calmRounds;
         this.membership = membership;
         this.goals = goals;
         this.ground = ground;
@@ -48,7 +53,7 @@ public final class Memory {
 
     /** The same, but no longer settled until every server has had another turn. */
     public Memory roused() {
-        return new Memory(round, 0, membership, goals, ground, dealing);
+        return new Memory(round, 0, 0, membership, goals, ground, dealing);
     }
 
     /** Empty for ground that is not headed anywhere. */

@@ -33,6 +33,11 @@ public final class Planner {
 
     private static final double SURGE_DENSITY = 3;
 
+    /** A layout need not wait for one range in this many, beyond the few that any cluster soon settles. */
+    private static final int RANGES_PER_STRAGGLER = 20;
+
+    private static final int FEW_RANGES = 200;
+
     private final ClusterState state;
     private final Policy policy;
     private final Memory memory;
@@ -48,7 +53,8 @@ public final class Planner {
     private final Set<RangeKind> dealing = EnumSet.noneOf(RangeKind.class);
     private Adjacency groundLinks;
     private boolean tiled = true;
-    private boolean changing;
+    private boolean reshaping;
+    private int unsettled;
 
     public Planner(ClusterState state, Policy policy, Memory memory) {
         this.state = state;
@@ -79,6 +85,7 @@ public final class Planner {
         if (state.complete()) {
             List.of(homes, ground).forEach(this::balanceLeaders);
         }
+        steps.each(() -> pieces, 0.1, piece -> unsettled += piece.busy || !piece.arrived() ? 1 : 0);
     }
 
     /** The whole round at once. */
@@ -95,12 +102,21 @@ public final class Planner {
 
     /** Only once the round is over. */
     public Plan result() {
-        boolean quiet = state.complete() && state.steady() && !changing && goals.isEmpty() && orders.given.isEmpty();
-        int quietRounds = quiet && sameServers ? Math.min(memory.quietRounds + 1, Integer.MAX_VALUE - 1) : 0;
+        boolean shaped = state.complete() && state.steady() && sameServers && !reshaping;
+        int quietRounds = inARow(memory.quietRounds, shaped && unsettled == 0);
+        int calmRounds = inARow(
+                memory.calmRounds,
+                shaped && unsettled <= Math.max(0, pieces.size() - FEW_RANGES) / RANGES_PER_STRAGGLER);
+        int sweep = Balancer.roundsPerSweep(sites.staying.size());
         return new Plan(
                 orders.given,
-                quietRounds > Balancer.roundsPerSweep(sites.staying.size()),
-                new Memory(memory.round + 1, quietRounds, sites.membership(), goals, groundLinks, dealing));
+                quietRounds > sweep,
+                calmRounds > sweep,
+                new Memory(memory.round + 1, quietRounds, calmRounds, sites.membership(), goals, groundLinks, dealing));
+    }
+
+    private static int inARow(int before, boolean again) {
+        return again ? Math.min(before + 1, Integer.MAX_VALUE - 1) : 0;
     }
 
     private void take(RangeState range) {
@@ -111,7 +127,7 @@ public final class Planner {
         pieces.add(piece);
         sites.recentWork +=
                 Policy.COPIES * Math.max(range.lasting().work(), range.usual().work());
-        changing |= piece.busy || (piece.stored > 1 && range.load().getItems() > 1);
+        reshaping |= piece.stored > 1 && range.load().getItems() > 1;
         List<Site> goal = piece.now;
         List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
         if (!remembered.isEmpty()) {
@@ -145,7 +161,7 @@ public final class Planner {
             }
             // Moving it whole would only move the problem, and hold up the split.
             piece.pinned |= ways > 1;
-            changing |= piece.surgeWork > 0 && piece.isNew();
+            reshaping |= piece.surgeWork > 0 && piece.isNew();
         });
     }
 
@@ -164,7 +180,7 @@ public final class Planner {
             dealer.decide(tiled, state.steady());
             if (dealer.isDealing()) {
                 dealing.add(kind);
-                changing = true;
+                reshaping = true;
             }
         });
         steps.each(dealer::toPlace, 1, chain::place);
@@ -193,7 +209,7 @@ public final class Planner {
         if (cuts.length == 0) {
             return;
         }
-        changing = true;
+        reshaping = true;
         // Replicas are added first: once for the range, rather than once for each of its pieces.
         boolean replicated = piece.now.size() >= piece.goal.size() && piece.now.size() >= policy.minReplicas();
         if (!piece.busy

@@ -11,7 +11,10 @@ public final class Main {
             usage: run FIRST COUNT               runs COUNT seeds on all cores, and prints failures and counts
                    replay SEED                   prints every message, call and fault of one seed
                    scale SERVERS RANGES CLIENTS  measures what a large cluster costs each server
-                   layout SERVERS ITEMS          the same, while it is laid out for a bulk import
+                   layout SERVERS ITEMS SLOWNESS the same, while it is laid out for a bulk import, on processors that are
+                                                 so many times slower than this one; with 0, work takes no time
+                   grow SERVERS MORE ITEMS SLOWNESS
+                                                 the same, while more servers join one that holds the items
                    surge SEED SERVERS WRITES QUERIES SECONDS
                                                  ramps a crowd up on slow, busy servers, then fails some of them""";
 
@@ -28,8 +31,15 @@ public final class Main {
         } else if (command.matches("surge( \\d{1,6}){5}")) {
             int[] numbers = Stream.of(args).skip(1).mapToInt(Integer::parseInt).toArray();
             Surge.run(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], System.out);
-        } else if (command.matches("layout \\d{1,6} \\d{1,12}")) {
-            Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), System.out);
+        } else if (command.matches("layout \\d{1,6} \\d{1,12} \\d{1,3}")) {
+            Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), Integer.parseInt(args[3]), System.out);
+        } else if (command.matches("grow( \\d{1,6}){2} \\d{1,12} \\d{1,3}")) {
+            Scale.grow(
+                    Integer.parseInt(args[1]),
+                    Integer.parseInt(args[2]),
+                    Long.parseLong(args[3]),
+                    Integer.parseInt(args[4]),
+                    System.out);
         } else {
             System.err.println(USAGE);
             System.exit(2);

@@ -47,17 +47,24 @@ final class Scale {
 
     private static final int CITIES = 30;
     private static final int SAMPLE = 200_000;
+    private static final int STANDS_FOR = 2000;
+    private static final long FULL_READ_NANOS = 400 * World.MILLIS;
+
+    /** At a slowness of 1. Only the control range's servers are timed, so for the others these stand for all work. */
+    private static final long MESSAGE_NANOS = 40 * World.MICROS;
+
+    private static final long BYTE_NANOS = 15;
 
     private final World world = new World(1, null);
     private final SimCluster cluster;
     private final PrintStream out;
     private final List<Meter.Reading> readings = new ArrayList<>();
     private final List<Town> towns;
+    private final int slowness;
 
-    private Scale(int servers, PrintStream out) {
-        // Nearly empty ranges stand in for full ones, so they must not merge.
-        Settings settings = new Settings(Map.of(Setting.MERGE_MS.key, Long.toString(Setting.MERGE_MS.max)));
-        this.cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
+    private Scale(int servers, Map<String, String> settings, int slowness, PrintStream out) {
+        this.cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), new Settings(settings), 3);
+        this.slowness = slowness;
         this.out = out;
         this.towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 10_000, 0))
                 .limit(servers)
@@ -65,37 +72,95 @@ final class Scale {
     }
 
     static List<Meter.Reading> run(int servers, int ranges, int clients, PrintStream out) {
-        Scale scale = new Scale(servers, out);
+        // Nearly empty ranges stand in for full ones, so they must not merge.
+        Scale scale = new Scale(servers, Map.of(Setting.MERGE_MS.key, Long.toString(Setting.MERGE_MS.max)), 0, out);
         scale.play(servers, ranges, clients);
         return scale.readings;
     }
 
     /** The items are only announced. */
-    static List<Meter.Reading> layOut(int servers, long items, PrintStream out) {
-        Scale scale = new Scale(servers, out);
-        scale.layOut(scale.join(servers), items);
+    static List<Meter.Reading> layOut(int servers, long items, int slowness, PrintStream out) {
+        Scale scale = new Scale(servers, Map.of(), slowness, out);
+        scale.layOut(scale.join(servers), scale.inCities((int) Math.min(SAMPLE, items)), items);
+        return scale.readings;
+    }
+
+    /** Each item stands for many, in ranges that are smaller by as much and as slow to read as full ones. */
+    static List<Meter.Reading> grow(int servers, int more, long items, int slowness, PrintStream out) {
+        long maxItems = new Settings(Map.of()).get(Setting.RANGE_MAX_ITEMS) / STANDS_FOR;
+        Scale scale = new Scale(servers, Map.of(Setting.RANGE_MAX_ITEMS.key, Long.toString(maxItems)), slowness, out);
+        scale.grow(scale.join(servers), more, scale.inCities((int) (items / STANDS_FOR)));
         return scale.readings;
     }
 
     private SimClient join(int servers) {
         out.println(Meter.Reading.HEADING);
-        cluster.startServers(servers);
+        start(servers);
         SimClient client = cluster.addClient(options -> options);
         phase("all join", () -> status(client).getSettled() && cluster.fullyReplicated());
         return client;
     }
 
-    private void layOut(SimClient client, long items) {
+    private void start(int servers) {
+        cluster.startServers(servers);
+        if (slowness > 0) {
+            cluster.network.setWeather(new SimNetwork.Weather(3 * World.MILLIS / 2, 0, 0));
+            for (Machine machine : cluster.machines) {
+                machine.computer.processor.setPrices(slowness * MESSAGE_NANOS, slowness * BYTE_NANOS);
+                machine.computer.processor.setSlowness(slowness);
+            }
+        }
+    }
+
+    private List<Point> inCities(int count) {
         List<Town> cities = towns.subList(0, Math.min(CITIES, towns.size()));
-        List<Point> places = Stream.generate(() -> world.pick(cities).place())
-                .limit(Math.min(SAMPLE, items))
-                .toList();
+        return Stream.generate(() -> world.pick(cities).place()).limit(count).toList();
+    }
+
+    private void grow(SimClient client, int more, List<Point> places) {
+        layOut(client, places, places.size());
+        save(
+                client,
+                IntStream.range(0, places.size())
+                        .mapToObj(i -> Edit.put(new Name("shops", "s" + i), places.get(i)))
+                        .toList());
+        phase("after the import", 10);
+        long movesBefore = status(client).getMoves();
+        start(more);
+        cluster.machines.forEach(machine -> machine.drive.readNanos = FULL_READ_NANOS);
+        phase(more + " more join", () -> {
+            for (int i = 0; i < 100; i++) {
+                int item = world.random().nextInt(places.size());
+                client.write(List.of(Edit.put(new Name("shops", "s" + item), places.get(item))), outcomes -> {});
+            }
+            ClusterStatus status = status(client);
+            return status.getNodesCount() == cluster.machines.size() && status.getSettled();
+        });
+        describe(client, places, movesBefore);
+        query(client);
+        out.printf("the answers held all %d items that they owed%n", cluster.history.check());
+    }
+
+    private void save(SimClient client, List<Edit> items) {
+        Meter meter = new Meter(cluster);
+        for (List<Edit> batch : Lists.partition(items, 20_000)) {
+            Lists.partition(batch, 1000).forEach(part -> client.write(part, outcomes -> {}));
+            cluster.await("the import", 600, () -> client.running() == 0);
+        }
+        report(meter.finish("import"));
+    }
+
+    private void layOut(SimClient client, List<Point> places, long items) {
         List<Write> sample = places.stream()
                 .map(place -> Write.put("shops", "s", place.lat(), place.lon(), new byte[0]))
                 .toList();
         long movesBefore = status(client).getMoves();
         CompletableFuture<Boolean> taken = client.client.layOut(sample, items, 0);
         phase("layout", () -> answer(taken) || answer(client.client.isLaidOut()));
+        describe(client, places, movesBefore);
+    }
+
+    private void describe(SimClient client, List<Point> places, long movesBefore) {
 
         long[] cells = places.stream().mapToLong(Point::cell).sorted().toArray();
         Map<Long, Integer> held = new HashMap<>();
@@ -105,15 +170,16 @@ final class Scale {
         }
         ClusterStatus status = status(client);
         out.printf(
-                "%s after %d moves; the fullest server would hold %.2f times the mean%n",
+                "%s after %d moves; %d servers hold ground, the fullest %.2f times the mean%n",
                 status.getSettled() ? "settled" : "not settled",
                 status.getMoves() - movesBefore,
+                held.size(),
                 (double) Collections.max(held.values()) * cluster.machines.size() / SimCluster.REPLICAS / cells.length);
     }
 
     private boolean answer(CompletableFuture<Boolean> call) {
         cluster.await("the control range", 60, call::isDone);
-        return call.join();
+        return call.exceptionally(error -> false).join();
     }
 
     private void play(int servers, int ranges, int clients) {
@@ -137,8 +203,7 @@ final class Scale {
         cluster.machines.forEach(Machine::start);
         phase("all restart", () -> status(client).getServing());
         phase("after the restart", 10);
-        Lists.partition(items, 1000).forEach(batch -> client.write(batch, outcomes -> {}));
-        phase("import", () -> client.running() == 0);
+        save(client, items);
         phase("after the import", 10);
         query(client);
 

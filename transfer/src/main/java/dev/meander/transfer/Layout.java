@@ -1,7 +1,9 @@
 package dev.meander.transfer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +26,19 @@ public final class Layout {
         long startNanos = System.nanoTime();
         while (!done && System.nanoTime() - startNanos < patienceNanos) {
             Uninterruptibles.sleepUninterruptibly(POLL);
-            done = client.isLaidOut();
+            done = isDone(client);
+        }
+    }
+
+    /** Not while the control range is out of reach: the layout is logged, and its next leader carries on. */
+    public static boolean isDone(MeanderClient client) {
+        try {
+            return client.isLaidOut();
+        } catch (MeanderException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return false;
         }
     }
 }

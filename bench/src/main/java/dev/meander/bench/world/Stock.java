@@ -7,6 +7,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
 import dev.meander.transfer.Row;
 import java.time.Duration;
@@ -115,7 +116,7 @@ public final class Stock {
                 .sum();
         MeanderClient client = clients.getFirst();
         if (!client.layOut(sample.stream().map(Row::write).toList(), world.items(), bytes / size * world.items())) {
-            await("the ranges to be laid out", LAYOUT_PATIENCE, client::isLaidOut);
+            await("the ranges to be laid out", LAYOUT_PATIENCE, () -> Layout.isDone(client));
         }
         mark("layout", "done");
     }

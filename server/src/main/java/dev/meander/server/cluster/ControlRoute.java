@@ -80,7 +80,9 @@ final class ControlRoute {
         }
         int index = Math.max(0, others.stream().map(Server::getId).toList().indexOf(guess));
         Message.Builder message = Message.newBuilder().setControl(request);
-        host.calls().call(others.get(index).getAddress(), message, Timing.CALL, reply -> {
+        // A status has an answer without the control range, which must come while its client still waits.
+        long timeout = request.hasStatus() ? Timing.CALL : Timing.call(host.map());
+        host.calls().call(others.get(index).getAddress(), message, timeout, reply -> {
             if (!reply.hasFailure() || isVerdict(reply.getFailure())) {
                 onReply.accept(reply);
                 return;

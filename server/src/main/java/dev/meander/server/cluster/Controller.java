@@ -49,6 +49,7 @@ final class Controller {
     private final Statuses statuses;
     private long sweepNanos;
     private long queueEndNanos;
+    private boolean loggingImport;
 
     Controller(Host host, Consumer<OrderBatch> executeHere) {
         this.host = host;
@@ -173,11 +174,18 @@ final class Controller {
                 .ifPresent(state -> roster.propose(state.server().toBuilder().setState(Server.State.GONE)));
     }
 
-    /** A new import is answered once it is in the log, so that the next leader knows of it. */
+    /**
+     * A new import is answered once it is in the log, so that the next leader knows of it. Its sample is large, and a
+     * slow leader is sent it again and again, so it is logged only once.
+     */
     private void layout(LayoutRequest request, Consumer<Message> reply) {
         Message refusal = refusal(request);
         if (refusal != null) {
             reply.accept(refusal);
+            return;
+        }
+        if (loggingImport) {
+            reply.accept(failed(Failure.Code.UNAVAILABLE, "the control range is still logging a layout"));
             return;
         }
         ExpectedImport.Builder expected =
@@ -185,17 +193,29 @@ final class Controller {
         planning.heldItems().ifPresent(expected::setItemsBefore);
         request.getSampleList().stream().mapToLong(WireKey::getCell).sorted().forEach(expected::addCells);
         if (expected.getCellsCount() == 0
-                || !Forecast.isWorthPlanning(request.getItems(), request.getBytes(), policy)) {
+                || !Forecast.isWorthPlanning(request.getItems(), request.getBytes(), policy)
+                || isExpected(expected)) {
             reply.accept(laidOut());
             return;
         }
+        loggingImport = true;
         host.propose(
                 Command.newBuilder()
                         .setExpect(expected.setId(host.loop().random().nextLong(1, Long.MAX_VALUE))),
-                applied -> reply.accept(
-                        applied
-                                ? laidOut()
-                                : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader")));
+                applied -> {
+                    loggingImport = false;
+                    reply.accept(
+                            applied
+                                    ? laidOut()
+                                    : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader"));
+                });
+    }
+
+    private boolean isExpected(ExpectedImport.Builder asked) {
+        ExpectedImport logged = host.expectedImport();
+        return logged.getItems() == asked.getItems()
+                && logged.getBytes() == asked.getBytes()
+                && logged.getCellsList().equals(asked.getCellsList());
     }
 
     private static @Nullable Message refusal(LayoutRequest request) {

@@ -26,8 +26,6 @@ final class Ledger {
 
     private static final long INDIVISIBLE_NANOS = 30 * Timing.SECOND;
     private static final double MOVE_MEMORY_NANOS = 120.0 * Timing.SECOND;
-    /** Beyond the usual time between reports. */
-    private static final long FIRST_REPORT_NANOS = 1500 * Timing.MILLI;
 
     private static final int RANGES_PER_SLICE = 1500;
     /** Balancing waits while more than one range in this many is too new to have reported its size. */
@@ -136,7 +134,7 @@ final class Ledger {
 
     private final class Survey {
         final long startNanos = host.loop().nanos();
-        final long firstReportNanos = FIRST_REPORT_NANOS + Timing.report(host.map());
+        final long firstReportNanos = Timing.call(host.map()) + Timing.report(host.map());
         final List<RangeState> ranges = new ArrayList<>(entries.size());
         Key covered = Key.FIRST;
         int unknown;

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final int MAX_GREETED = 8;
+    private static final int GREETINGS_PER_ROUND = 400;
     /** Longer than the silence after which the control range gives a name to a new disk. */
     private static final long NAME_PATIENCE = 4 * Timing.SILENCE;
     /** A cluster that turns up at a join address later than this is the newcomer, and we are not. */
@@ -100,6 +101,8 @@ final class Membership {
                 }
             } else if (message.hasFailure()) {
                 nextSeed++;
+                // Hundreds that asked at every tick would keep a slow control range from ever admitting them.
+                dueNanos = now + Math.min(Timing.SECOND, (now - startNanos) / 8);
                 conflictSinceNanos = -1;
                 if (now >= complaintNanos) {
                     complaintNanos = now + COMPLAINT_NANOS;
@@ -115,7 +118,7 @@ final class Membership {
     /** Greetings carry addresses both ways, so servers that have all moved find each other through the seeds. */
     private void greet() {
         List<String> addresses = new ArrayList<>();
-        for (int i = 0; i < Math.min(MAX_GREETED, seeds.size()); i++) {
+        for (int i = 0; i < Math.min(toGreet(), seeds.size()); i++) {
             addresses.add(seeds.get(nextSeed++ % seeds.size()));
         }
         int seedsAsked = addresses.size();
@@ -143,6 +146,13 @@ final class Membership {
                 }
             });
         }
+    }
+
+    /** All servers lose touch with the control range together, and its own are likely to be among the seeds. */
+    private int toGreet() {
+        return belongs
+                ? Math.clamp(GREETINGS_PER_ROUND / Math.max(1, host.map().serverCount()), 1, MAX_GREETED)
+                : MAX_GREETED;
     }
 
     /**
@@ -207,10 +217,15 @@ final class Membership {
                 Message.newBuilder().setControl(ControlRequest.newBuilder().setJoin(request));
         // A server refuses unread what names another cluster, and then we would not learn whether that one works.
         host.calls().setCluster(0);
-        host.calls().call(address, message, host.cluster() == 0 ? 2 * Timing.SILENCE : Timing.SECOND, reply -> {
-            waiting--;
-            onReply.accept(reply);
-        });
+        host.calls()
+                .call(
+                        address,
+                        message,
+                        host.cluster() == 0 ? 2 * Timing.SILENCE : 2 * Timing.report(host.map()),
+                        reply -> {
+                            waiting--;
+                            onReply.accept(reply);
+                        });
         host.calls().setCluster(host.cluster());
     }
 }

@@ -36,6 +36,7 @@ final class Planning {
     private long roundNanos;
     private long plannedNanos;
     private boolean settled;
+    private boolean nearlySettled;
     private @Nullable BulkImport bulkImport;
     private long importId;
     private long layoutNanos;
@@ -51,7 +52,11 @@ final class Planning {
     }
 
     boolean settled() {
-        return settled && plannedNanos > Math.max(layoutNanos, roster.changedNanos());
+        return settled && isCurrent();
+    }
+
+    private boolean isCurrent() {
+        return plannedNanos > Math.max(layoutNanos, roster.changedNanos());
     }
 
     /** Takes up the import that the control range has logged, under this leader or an earlier one. */
@@ -68,7 +73,7 @@ final class Planning {
     boolean laidOut() {
         refreshImport();
         return bulkImport == null
-                || settled()
+                || (nearlySettled && isCurrent())
                 || bulkImport.hasWaitedEnough(host.loop().nanos());
     }
 
@@ -109,16 +114,16 @@ final class Planning {
                 view.sized() && (view.tiled() || now - startNanos > Timing.silence(host.map())),
                 now - roster.changedNanos() > 2 * Timing.report(host.map()),
                 bulkImport == null ? null : bulkImport.forecast);
-        advance(new Planner(state, policy.withSlowest(ledger.headroom.slowest()), memory));
+        advance(new Planner(state, policy.withSlowest(ledger.headroom.slowest()), memory), 1);
     }
 
-    private void advance(Planner planner) {
+    private void advance(Planner planner, int slices) {
         if (!host.leadsControl()) {
             running = false;
-        } else if (planner.advance(Planner.SLICE_MICROS)) {
+        } else if (planner.advance(slices * Planner.SLICE_MICROS)) {
             finish(planner.result());
         } else {
-            host.loop().schedule(Slices.PAUSE_NANOS, () -> advance(planner));
+            Slices.pause(host.loop(), owed -> advance(planner, owed));
         }
     }
 
@@ -127,6 +132,7 @@ final class Planning {
         running = false;
         memory = plan.memory();
         settled = plan.settled();
+        nearlySettled = plan.nearlySettled();
         plannedNanos = roundNanos;
         dueNanos = now + Math.max(settled() ? SETTLED_REST : BUSY_REST, (now - roundNanos) / 2);
         Map<Long, OrderBatch.Builder> batches = new LinkedHashMap<>();

@@ -83,11 +83,11 @@ final class Reporter {
         if (send) {
             waiting = true;
             dueNanos = now + Timing.report(host.map());
-            route.call(ControlRequest.newBuilder().setReport(report).build(), reply -> answered(reply, led));
+            route.call(ControlRequest.newBuilder().setReport(report).build(), reply -> answered(reply, led, now));
         }
     }
 
-    private void answered(Message message, Map<Long, RangeHint> led) {
+    private void answered(Message message, Map<Long, RangeHint> led, long sentNanos) {
         waiting = false;
         ReportReply reply = message.getControlReply().getReport();
         host.setImporting(reply.getImporting());
@@ -97,6 +97,7 @@ final class Reporter {
             return;
         }
         answeredNanos = host.loop().nanos();
+        mutedNanos = answeredNanos + Timing.rest(host.map(), answeredNanos - sentNanos);
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
         if (reply.hasServer()) {

@@ -16,6 +16,11 @@ final class Timing {
     /** Keeps the reports that reach the control range's leader to 500 a second, up to 1,000 servers. */
     private static final long REPORT_PER_SERVER = 2 * MILLI;
 
+    private static final int SERVERS_IN_QUEUE = 50;
+
+    /** An answer that comes sooner shows the network, and not a queue. */
+    private static final long PROMPT = 30 * MILLI;
+
     private Timing() {}
 
     /** Between the reports of a server that has no news. */
@@ -23,8 +28,25 @@ final class Timing {
         return Math.clamp(map.serverCount() * REPORT_PER_SERVER, REPORT, 4 * REPORT);
     }
 
+    /**
+     * For an answer from the control range's leader, which may have a report from every server to read first. Asking
+     * again sooner would only lengthen its queue. {@link #CALL} in a small cluster.
+     */
+    static long call(ClusterMap map) {
+        return 3 * report(map);
+    }
+
+    /**
+     * After a report that took this long to be answered. If all servers rest n times as long as they wait, only one in
+     * n + 1 is in the leader's queue at a time. It ends soon enough for the server not to count as down.
+     */
+    static long rest(ClusterMap map, long waitedNanos) {
+        long longest = Math.max(0, silence(map) - report(map) - waitedNanos);
+        return Math.clamp(map.serverCount() / SERVERS_IN_QUEUE * (waitedNanos - PROMPT), 0, longest);
+    }
+
     /** After which a server counts as down, or a range as leaderless. */
     static long silence(ClusterMap map) {
-        return Math.max(SILENCE, 3 * report(map));
+        return Math.max(SILENCE, call(map));
     }
 }

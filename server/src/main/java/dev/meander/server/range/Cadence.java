@@ -10,6 +10,17 @@ import dev.meander.server.config.Settings;
  * @param turn between the turns of an idle replica; four fit in a lease
  */
 record Cadence(int election, int beat, int turn) {
+    private static final int SERVERS_PER_CONTROL_TICK = 250;
+    private static final int MAX_CONTROL_TICKS = 5;
+
+    /**
+     * How many ticks make one of the control range's Raft. Its messages can queue behind a report from every server,
+     * and an election only adds reports. No query or write waits for it.
+     */
+    static int controlTicks(int servers) {
+        return Math.min(MAX_CONTROL_TICKS, 1 + servers / SERVERS_PER_CONTROL_TICK);
+    }
+
     static Cadence of(Settings settings) {
         int election = (int) settings.get(Setting.ELECTION_TICKS);
         long lease = settings.get(Setting.LEASE_MS) / settings.get(Setting.TICK_MS);

@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Raft;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class Contacts {
     private final List<Contact> contacts = new ArrayList<>(2);
     private long term;
     private long leader;
+    private long raftTick = Peer.NEVER;
     /** No lease that rests on this replica's word was asked for later, leaving aside the present ties. */
     private long backedNanos;
 
@@ -151,6 +153,9 @@ final class Contacts {
     boolean tick() {
         follow();
         long tick = replicas.ticks();
+        int stride = replica.kind() == RangeKind.CONTROL
+                ? Cadence.controlTicks(replicas.services.map().serverCount())
+                : 1;
         if (raft.isLeader()) {
             contacts.removeIf(contact -> !raft.isMember(contact.replica));
         }
@@ -161,10 +166,13 @@ final class Contacts {
             if (heardTick != Peer.NEVER) {
                 // Raft's own tick adds the one that is left out here.
                 long silence = tick - heardTick - 1 - contact.peer.lateTicks(tick);
-                raft.heard(contact.replica, Math.clamp(silence, 0, 2 * replicas.cadence.election()));
+                raft.heard(contact.replica, Math.clamp(silence / stride, 0, 2 * replicas.cadence.election()));
             }
         }
-        raft.tick();
+        if (tick - raftTick >= stride) {
+            raftTick = tick;
+            raft.tick();
+        }
         follow();
         boolean steady = Leadership.isSteady(replica.descriptor());
         boolean settled = leader != 0 && steady;

@@ -2,7 +2,11 @@ package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.ELECTIONS_WON;
 
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +26,8 @@ final class Role {
     private long announcedTerm;
     private long leaderSeenNanos;
     private boolean warned;
+    private long loggedLeader;
+    private long loggedTerm;
 
     Role(Replica replica) {
         this.replica = replica;
@@ -53,6 +59,9 @@ final class Role {
 
     /** Catches up with Raft's changes of term and leader. */
     void follow(long nowNanos) {
+        if (replica.kind() == RangeKind.CONTROL && raft.leader() != loggedLeader) {
+            logControlLeader(nowNanos);
+        }
         if (leadership().isEmpty()) {
             resign();
         }
@@ -65,6 +74,43 @@ final class Role {
             announcedTerm = raft.term();
             replica.services().map().learn(replica.hint());
         }
+    }
+
+    private void logControlLeader(long nowNanos) {
+        if (loggedLeader != 0) {
+            LOG.info(
+                    "{} no longer leads the control range: {}; last heard: {}",
+                    nameOf(loggedLeader),
+                    whyLeaderWasLost(),
+                    silences(nowNanos));
+        }
+        loggedLeader = raft.leader();
+        loggedTerm = raft.term();
+        if (loggedLeader != 0) {
+            LOG.info("{} leads the control range in term {}", nameOf(loggedLeader), loggedTerm);
+        }
+    }
+
+    private String whyLeaderWasLost() {
+        if (raft.term() != loggedTerm) {
+            return "term " + raft.term() + " has begun, by an election or a handover";
+        }
+        return loggedLeader == replica.self() ? "it has no majority behind it" : "it has fallen silent";
+    }
+
+    private List<String> silences(long nowNanos) {
+        return Wire.replicas(raft.members()).stream()
+                .filter(member -> member != replica.self())
+                .map(member -> {
+                    long heard = replica.peers().get(Ids.nodeOf(member)).heardNanos;
+                    return nameOf(member)
+                            + (heard == Peer.NEVER ? " never" : " " + (nowNanos - heard) / 1_000_000 + " ms ago");
+                })
+                .toList();
+    }
+
+    private String nameOf(long member) {
+        return replica.services().nameOf(Ids.nodeOf(member));
     }
 
     /** Does a leader's duties, if it has any. Returns the index up to which they show the log complete, or 0. */

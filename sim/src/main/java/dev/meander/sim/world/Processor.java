@@ -8,6 +8,7 @@ public final class Processor {
     private final World world;
     private long messageNanos;
     private long byteNanos;
+    private double slowness;
     private long freeAt;
     private long spentNanos;
 
@@ -21,6 +22,11 @@ public final class Processor {
         this.byteNanos = byteNanos;
     }
 
+    /** While its computer is metered, a task also takes this many times its real processor time. No run then repeats. */
+    public void setSlowness(double slowness) {
+        this.slowness = slowness;
+    }
+
     public long spentNanos() {
         return spentNanos;
     }
@@ -31,7 +37,14 @@ public final class Processor {
     }
 
     void charge(int bytes, boolean shared) {
-        long nanos = messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + bytes * byteNanos;
+        spend(messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + bytes * byteNanos);
+    }
+
+    void chargeTask(long realNanos) {
+        spend((long) (slowness * realNanos));
+    }
+
+    private void spend(long nanos) {
         freeAt = world.now() + backlogNanos() + nanos;
         spentNanos += nanos;
     }

@@ -153,6 +153,7 @@ public final class SimLoop implements Loop {
         long before = THREADS.getCurrentThreadCpuTime();
         task.run();
         long spent = THREADS.getCurrentThreadCpuTime() - before;
+        computer.processor.chargeTask(spent);
         computer.cpuNanos += spent;
         computer.longestNanos = Math.max(computer.longestNanos, spent);
     }
