@@ -108,6 +108,17 @@ class RoutingTest {
     }
 
     @Test
+    void aShortStallOfEveryServerDoesNotPutOffLaterHedges() {
+        AsyncClient client = cluster.client();
+        load(client, 10_000);
+        cluster.pauseUntilNanos = cluster.loop.nanos() + 30 * MS;
+        load(client, 600);
+        cluster.server(2).frozen = true;
+
+        assertThat(load(client, 1000)).isLessThan(3 * MS);
+    }
+
+    @Test
     void readsMadeTogetherShareAServerAndALargeBurstStillSpreads() {
         AsyncClient client = cluster.client();
 

@@ -26,7 +26,7 @@ public final class Cluster {
     public final MapFeed feed;
     public final Outages outages;
     public final Throttle throttle;
-    public final HedgeDelay hedgeDelay = new HedgeDelay();
+    public final HedgeDelay hedgeDelay;
     /** The burst covers the reads that are already on their way when a server freezes. */
     public final Budget hedges = new Budget(0.05, 200);
 
@@ -39,6 +39,7 @@ public final class Cluster {
         this.loop = loop;
         calls = new Calls(loop, network);
         alarms = new Alarms(loop);
+        hedgeDelay = new HedgeDelay(loop);
         outages = new Outages(loop);
         throttle = new Throttle(loop);
         peers = new Peers(loop, calls, hedgeDelay);
