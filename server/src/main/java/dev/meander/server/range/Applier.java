@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a replica's committed entries, as far as its rows are in memory and the checkpoints keep up. */
 final class Applier {
-    private static final long BYTES_PER_TURN = 256 << 10;
-
     private final Replica replica;
     private final Replicas replicas;
     private final Raft raft;
@@ -36,12 +34,12 @@ final class Applier {
     }
 
     void applyCommitted(long nowNanos) {
-        long budget = BYTES_PER_TURN;
+        long before = applied;
         while (applied < raft.commit()
                 && replica.standing == Standing.ACTIVE
                 && !replicas.residency.isLoading(replica)) {
-            if (budget < 0) {
-                replicas.wakeLater(replica);
+            if (applied > before && replicas.rounds.isSliceOver()) {
+                replica.wake();
                 return;
             }
             Leadership leadership = replica.leadership().orElse(null);
@@ -53,7 +51,6 @@ final class Applier {
             if (needsRows(command) && (!replica.use(nowNanos) || replicas.persistence.isBacklogged())) {
                 return;
             }
-            budget -= entry.getCommand().size();
             applied++;
             replicas.persistence.changed(replica);
             Object result = apply(entry, command);

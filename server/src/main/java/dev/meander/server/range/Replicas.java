@@ -21,7 +21,6 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.SnapshotChunk;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +36,7 @@ public final class Replicas {
     final Cadence cadence;
     final Syncs syncs;
     final Pacer pacer;
+    final Rounds rounds;
     final Persistence persistence;
     final Witness witness;
     final Peers peers;
@@ -51,9 +51,6 @@ public final class Replicas {
     /** The last replica id of each range that has been removed from here, so that no late message revives it. */
     private final Map<Long, Long> removed;
 
-    private final ArrayDeque<Replica> awake = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
-    private boolean flushScheduled;
     private long ticks;
     /** Some replica may not be idle. */
     private boolean stirring = true;
@@ -68,6 +65,7 @@ public final class Replicas {
         this.cadence = Cadence.of(services.settings());
         this.syncs = new Syncs(services.loop(), cadence);
         this.pacer = new Pacer(services.settings().get(Setting.PACE_MICROS) * 1000, syncs);
+        this.rounds = new Rounds(services.loop(), new RoundOutput());
         this.witness = new Witness(this, disk, saved.node(), staleDisk);
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);
@@ -185,8 +183,7 @@ public final class Replicas {
 
     /** Runs the task once the input already read has been handled, just before messages and the log are written. */
     public void beforeFlush(Runnable task) {
-        beforeFlush.add(task);
-        flushSoon();
+        rounds.addTask(task);
     }
 
     public void tick() {
@@ -305,47 +302,17 @@ public final class Replicas {
     void wake(Replica replica) {
         if (!replica.awake) {
             replica.awake = true;
-            awake.add(replica);
-            flushSoon();
+            rounds.addTurn(() -> {
+                replica.awake = false;
+                if (replica.standing == Standing.ACTIVE) {
+                    replica.advance();
+                }
+            });
         }
-    }
-
-    /** Lets other work in first. */
-    void wakeLater(Replica replica) {
-        services.loop().execute(replica::wake);
     }
 
     void flushSoon() {
-        if (!flushScheduled) {
-            flushScheduled = true;
-            long wait = pacer.waitNanos(services.loop().nanos());
-            if (wait > 0) {
-                services.loop().schedule(wait, this::flush);
-            } else {
-                services.loop().execute(this::flush);
-            }
-        }
-    }
-
-    private void flush() {
-        do {
-            while (!beforeFlush.isEmpty() || !awake.isEmpty()) {
-                while (!beforeFlush.isEmpty()) {
-                    beforeFlush.remove().run();
-                }
-                for (int n = awake.size(); n > 0; n--) {
-                    Replica replica = awake.remove();
-                    replica.awake = false;
-                    if (replica.standing == Standing.ACTIVE) {
-                        replica.advance();
-                    }
-                }
-            }
-        } while (peers.deliverToSelf(inbox));
-        flushScheduled = false;
-        pacer.round(services.loop().nanos());
-        persistence.flushLog();
-        peers.flush();
+        rounds.beginSoon();
     }
 
     private Replica add(Replica replica) {
@@ -361,5 +328,24 @@ public final class Replicas {
         replica.standing = Standing.ACTIVE;
         replica.wake();
         inbox.redeliver(replica);
+    }
+
+    private final class RoundOutput implements Rounds.Output {
+        @Override
+        public long waitNanos(long nowNanos) {
+            return pacer.waitNanos(nowNanos);
+        }
+
+        @Override
+        public boolean deliverToSelf() {
+            return peers.deliverToSelf(inbox);
+        }
+
+        @Override
+        public void send(long nowNanos) {
+            pacer.round(nowNanos);
+            persistence.flushLog();
+            peers.flush();
+        }
     }
 }

@@ -1,0 +1,116 @@
+package dev.meander.server.range;
+
+import dev.meander.protocol.Loop;
+import java.util.ArrayDeque;
+
+/**
+ * Runs what a server's replicas have to do, and then has its results written and sent together. The work is done in
+ * slices, between which the loop reads its input and answers queries: after a failure, seconds of writes come at once.
+ */
+final class Rounds {
+    private static final long SLICE_NANOS = 300_000;
+    /** Work that never runs out must not hold back acknowledgements and heartbeats. */
+    private static final long MAX_HOLD_NANOS = 2_000_000;
+
+    interface Output {
+        /** Until the next round may be sent; 0 or less if now. */
+        long waitNanos(long nowNanos);
+
+        /** Hands this server its messages to itself. False if there were none. */
+        boolean deliverToSelf();
+
+        void send(long nowNanos);
+    }
+
+    private final Loop loop;
+    private final Output output;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
+    /** The two queues are swept alternately, each as far as it reached when its sweep began. */
+    private boolean sweepingTasks;
+
+    private int due;
+    private boolean scheduled;
+    private long beganNanos;
+    private long sliceEndNanos;
+
+    Rounds(Loop loop, Output output) {
+        this.loop = loop;
+        this.output = output;
+    }
+
+    /** Tasks go before turns, so that a replica's turn takes up all that they propose. */
+    void addTask(Runnable task) {
+        tasks.add(task);
+        beginSoon();
+    }
+
+    void addTurn(Runnable turn) {
+        turns.add(turn);
+        beginSoon();
+    }
+
+    /** Whether a long turn should stop, and ask for another. */
+    boolean isSliceOver() {
+        return loop.nanos() > sliceEndNanos;
+    }
+
+    void beginSoon() {
+        if (!scheduled) {
+            scheduled = true;
+            long wait = output.waitNanos(loop.nanos());
+            if (wait > 0) {
+                loop.schedule(wait, this::begin);
+            } else {
+                loop.execute(this::begin);
+            }
+        }
+    }
+
+    private void begin() {
+        beganNanos = loop.nanos();
+        sweepingTasks = false;
+        runSlice();
+    }
+
+    private void runSlice() {
+        sliceEndNanos = loop.nanos() + SLICE_NANOS;
+        while (runNext()) {
+            if (isSliceOver() && !isIdle()) {
+                giveWay();
+                return;
+            }
+        }
+        scheduled = false;
+        output.send(loop.nanos());
+    }
+
+    private boolean runNext() {
+        if (isIdle()) {
+            return output.deliverToSelf();
+        }
+        while (due == 0) {
+            sweepingTasks = !sweepingTasks;
+            due = (sweepingTasks ? tasks : turns).size();
+        }
+        due--;
+        (sweepingTasks ? tasks : turns).remove().run();
+        return true;
+    }
+
+    private boolean isIdle() {
+        return tasks.isEmpty() && turns.isEmpty();
+    }
+
+    private void giveWay() {
+        long now = loop.nanos();
+        if (now - beganNanos > MAX_HOLD_NANOS && output.waitNanos(now) <= 0) {
+            beganNanos = now;
+            while (output.deliverToSelf()) {
+                // They would otherwise leave by the network.
+            }
+            output.send(now);
+        }
+        loop.execute(this::runSlice);
+    }
+}

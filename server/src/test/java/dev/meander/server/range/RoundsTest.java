@@ -1,0 +1,137 @@
+package dev.meander.server.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.protocol.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class RoundsTest {
+    private static final long MS = 1_000_000;
+
+    private final Host host = new Host();
+    private final Rounds rounds = new Rounds(host, host);
+    private final List<String> events = new ArrayList<>();
+
+    @Test
+    void briefWorkIsOneRoundWithTasksFirst() {
+        rounds.addTurn(work("turn", 0));
+        rounds.addTask(work("task", 0));
+        host.toSelf.add(() -> rounds.addTurn(work("own message", 0)));
+        host.execute(work("query", 0));
+
+        host.run();
+
+        assertThat(events).containsExactly("task", "turn", "own message", "sent", "query");
+    }
+
+    @Test
+    void aQueryOvertakesLongWorkWhoseResultsStillLeaveTogether() {
+        rounds.addTurn(work("first", MS / 2));
+        rounds.addTurn(work("second", MS / 2));
+        host.execute(work("query", 0));
+
+        host.run();
+
+        assertThat(events).containsExactly("first", "query", "second", "sent");
+    }
+
+    @Test
+    void endlessTasksStarveNeitherTurnsNorMessages() {
+        repeat(100);
+        rounds.addTurn(work("turn", 0));
+
+        host.run();
+
+        assertThat(events.subList(0, 6)).contains("turn", "sent");
+        assertThat(events).filteredOn("sent"::equals).hasSizeBetween(30, 50);
+    }
+
+    @Test
+    void longWorkKeepsToThePace() {
+        host.paceNanos = 20 * MS;
+        repeat(100);
+
+        host.run();
+
+        assertThat(events).filteredOn("sent"::equals).hasSizeBetween(5, 6);
+    }
+
+    private void repeat(int times) {
+        if (times > 0) {
+            rounds.addTask(() -> {
+                work("task", MS).run();
+                repeat(times - 1);
+            });
+        }
+    }
+
+    private Runnable work(String name, long nanos) {
+        return () -> {
+            events.add(name);
+            host.now += nanos;
+        };
+    }
+
+    private final class Host implements Loop, Rounds.Output {
+        final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+        final ArrayDeque<Runnable> toSelf = new ArrayDeque<>();
+        long now;
+        long paceNanos;
+        long nextRoundNanos;
+
+        void run() {
+            while (!deferred.isEmpty()) {
+                deferred.remove().run();
+            }
+        }
+
+        @Override
+        public long waitNanos(long nowNanos) {
+            return nextRoundNanos - nowNanos;
+        }
+
+        @Override
+        public boolean deliverToSelf() {
+            if (toSelf.isEmpty()) {
+                return false;
+            }
+            toSelf.remove().run();
+            return true;
+        }
+
+        @Override
+        public void send(long nowNanos) {
+            events.add("sent");
+            nextRoundNanos = nowNanos + paceNanos;
+        }
+
+        @Override
+        public long nanos() {
+            return now;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            deferred.add(task);
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long wallMicros() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
