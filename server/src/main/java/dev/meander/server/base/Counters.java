@@ -37,6 +37,7 @@ public final class Counters {
         SNAPSHOTS_OVER_MERGE,
         RANGES_LOADED,
         RANGES_EVICTED,
+        RANGES_FILLED_ON_DISK,
         STALE_DISKS_SEEN,
         LOG_BATCHES,
         PEER_BATCHES,

@@ -28,6 +28,7 @@ public final class GroundState implements RangeState {
     private static final int PREFETCH_STEPS = 16;
 
     private final Counters counters;
+    private final Newcomers newcomers = new Newcomers();
     private Span span;
     private @Nullable GroundIndex index;
     private Notes notes;
@@ -78,14 +79,28 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public boolean needsRows(Command command) {
+        for (Change step : command.getSteps().getStepsList()) {
+            if (!newcomers.admits(step) || step.getVersion() <= floor) {
+                return true;
+            }
+        }
+        return !command.hasSteps();
+    }
+
+    @Override
     public @Nullable Object apply(Command command, Changes changes) {
-        notes.dropUnsorted(changes);
         if (command.hasForget()) {
+            notes.dropUnsorted(changes);
             forget(command.getForget(), changes);
             return null;
         }
         StepReply.Builder reply = StepReply.newBuilder();
         List<Change> steps = command.getSteps().getStepsList();
+        if (index == null) {
+            steps.forEach(step -> reply.addResults(arriveUnseen(step, changes)));
+            return reply.setFloor(floor);
+        }
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
@@ -109,7 +124,28 @@ public final class GroundState implements RangeState {
         }
     }
 
+    /** Takes a step that does not need the rows. */
+    private Result arriveUnseen(Change step, Changes changes) {
+        ItemName name = ItemName.of(step.getName());
+        Key key = name.groundKey(step.getCell());
+        if (!span.contains(key)) {
+            return Result.NOT_HERE;
+        }
+        byte[] row = GroundRows.of(name, step);
+        changes.putRow(key, name.bytes(), row);
+        if (newcomers.take(name, step)) {
+            items++;
+            bytes += row.length - Rows.HEADER_BYTES;
+        }
+        return Result.DONE;
+    }
+
     private Result step(ItemName name, Change step, Changes changes) {
+        newcomers.saw(step);
+        if (!step.getFresh()) {
+            // Other replicas may take a fresh step without their notes, and all must store the same.
+            notes.dropUnsorted(changes);
+        }
         if (step.getArrive()) {
             Result arrival =
                     span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
@@ -215,6 +251,7 @@ public final class GroundState implements RangeState {
             final Notes loadedNotes = new Notes(span.start());
             final LongStream.Builder hashes = LongStream.builder();
             boolean repeats;
+            long newest;
 
             @Override
             public void row(Key key, byte[] name, byte[] value) {
@@ -223,12 +260,15 @@ public final class GroundState implements RangeState {
                 } else {
                     loaded.put(key.cell(), new ItemName(name), value);
                     hashes.add(key.hash());
+                    newest = Math.max(newest, Rows.version(value, 0));
                 }
             }
 
             @Override
             public void end() {
                 loadedNotes.sort();
+                loadedNotes.forEachAfter(
+                        0, NotePage.ALL_LAYERS, (page, end) -> newest = Math.max(newest, page.version(end)));
                 long[] sorted = hashes.build().sorted().toArray();
                 for (int i = 1; i < sorted.length; i++) {
                     repeats |= sorted[i] == sorted[i - 1];
@@ -237,12 +277,13 @@ public final class GroundState implements RangeState {
 
             @Override
             public void install() {
-                adopt(loaded, loadedNotes, repeats);
+                adopt(loaded, loadedNotes, repeats, newest);
             }
         };
     }
 
-    private void adopt(GroundIndex newIndex, Notes newNotes, boolean repeats) {
+    private void adopt(GroundIndex newIndex, Notes newNotes, boolean repeats, long newest) {
+        newcomers.reset(newest);
         index = newIndex;
         notes = newNotes;
         mayRepeat = repeats;
@@ -253,18 +294,19 @@ public final class GroundState implements RangeState {
     @Override
     public void evict() {
         index = null;
+        newcomers.shrink();
         notes = new Notes(span.start());
     }
 
     @Override
     public long memoryBytes() {
-        return index == null ? 0 : index.memoryBytes() + notes.memoryBytes();
+        return index == null ? newcomers.memoryBytes() : index.memoryBytes() + notes.memoryBytes();
     }
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
         GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
-        right.adopt(index().splitOff(from), notes.splitOff(from, changes), mayRepeat);
+        right.adopt(index().splitOff(from), notes.splitOff(from, changes), mayRepeat, newcomers.newestSeen());
         right.completions = completions.inherited();
         span = new Span(span.start(), from);
         recount();
@@ -276,7 +318,11 @@ public final class GroundState implements RangeState {
         GroundState left = (GroundState) lower;
         GroundState right = (GroundState) higher;
         left.index().absorb(right.index());
-        adopt(left.index(), left.notes.mergedWith(right.notes), left.index().mayRepeat());
+        adopt(
+                left.index(),
+                left.notes.mergedWith(right.notes),
+                left.index().mayRepeat(),
+                Math.max(left.newcomers.newestSeen(), right.newcomers.newestSeen()));
         completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);
     }
 

@@ -57,7 +57,9 @@ final class HomeLeader {
     /** A predecessor in the same term may have proposed up to here. */
     private final long inheritedIndex;
 
+    /** Oldest first. */
     private final Map<ItemName, Turn> turns = new LinkedHashMap<>();
+
     private final ArrayDeque<Request> early = new ArrayDeque<>();
     private final List<Place> done = new ArrayList<>();
     private List<Turn> toRenumber = new ArrayList<>();
@@ -106,10 +108,10 @@ final class HomeLeader {
         if (!resumed && replica.applied() >= inheritedIndex) {
             resumed = true;
             services.clock().observe(state.highestVersion());
-            state.pending().forEach((name, pending) -> {
+            state.pending().forEach(pending -> {
                 services.counters().count(CHANGES_RESUMED);
-                Turn turn = new Turn(name);
-                turns.put(name, turn);
+                Turn turn = new Turn(pending.name);
+                turns.put(pending.name, turn);
                 turn.drive(pending);
             });
         }
@@ -126,7 +128,10 @@ final class HomeLeader {
         if (!toRenumber.isEmpty() || nowNanos - proposedNanos > QUIET_NANOS) {
             flush();
         }
-        for (Turn turn : List.copyOf(turns.values())) {
+        List<Turn> old = turns.values().stream()
+                .takeWhile(turn -> nowNanos - turn.createdNanos > GroundPace.LATE_NANOS)
+                .toList();
+        for (Turn turn : old) {
             turn.giveUpIfStuck(nowNanos);
             turn.reportIfHeld(nowNanos, held);
         }
@@ -182,6 +187,7 @@ final class HomeLeader {
                 HomeBatch.newBuilder().setClock(services.clock().now()).addAllDone(done);
         done.clear();
         again.forEach(turn -> batch.addAgain(turn.place()));
+        batch.setFresh(writes.stream().allMatch(turn -> turn.fresh));
         for (Turn turn : writes) {
             turn.proposed = true;
             batch.addWrites(requireNonNull(turn.request).write).addCells(turn.cell);
@@ -223,6 +229,7 @@ final class HomeLeader {
     /** The write of one name that is in progress, and those that wait for it. */
     private final class Turn implements GroundCaller.Sender {
         final ItemName name;
+        final long createdNanos = services.loop().nanos();
 
         @Nullable
         ArrayDeque<Request> queued;
@@ -237,6 +244,9 @@ final class HomeLeader {
         long cell;
         /** When it began, and later when it went to the ground. */
         long waitingNanos;
+
+        /** The home had no row for the name, and only this turn can give it one. */
+        boolean fresh;
 
         boolean proposed;
         boolean existed;
@@ -267,6 +277,7 @@ final class HomeLeader {
             Write write = next.write;
             cell = write.getDelete() ? HomeRow.NOWHERE : Geo.cell(write.getLat(), write.getLon());
             long origin = state.table().cell(name);
+            fresh = origin == HomeRow.NOWHERE && !state.table().has(name);
             check(cell, () -> check(origin, this::log));
         }
 

@@ -54,6 +54,11 @@ final class HomePage {
         return slots[firstSlot(key)];
     }
 
+    boolean has(long key, byte[] name) {
+        int at = find(key, name);
+        return at >= 0 && rows.cell(at) != REMOVED;
+    }
+
     long cell(long key, byte[] name) {
         int at = find(key, name);
         return at < 0 || !exists(at) ? HomeRow.NOWHERE : rows.cell(at);

@@ -19,9 +19,8 @@ import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +36,13 @@ public final class HomeState implements RangeState {
 
     /** A change that is logged, and not yet logged as done. */
     static final class Pending {
+        final ItemName name;
         final Change change;
         /** Whether this replica, as leader, has seen it arrive. Not replicated. */
         boolean arrived;
 
-        Pending(Change change) {
+        Pending(ItemName name, Change change) {
+            this.name = name;
             this.change = change;
         }
 
@@ -63,7 +64,7 @@ public final class HomeState implements RangeState {
     private Span span;
     private @Nullable HomeTable table;
     private @Nullable LayerCounts counts;
-    private final Map<ItemName, Pending> pending = new LinkedHashMap<>();
+    private final PendingChanges pending = new PendingChanges();
 
     private long items;
     private long bytes;
@@ -80,22 +81,23 @@ public final class HomeState implements RangeState {
         this.bytes = meta.getBytes();
         this.highestVersion = meta.getMark();
         this.forgotten = meta.getForgotten();
-        meta.getPendingList().forEach(change -> pending.put(ItemName.of(change.getName()), new Pending(change)));
+        meta.getPendingList().stream()
+                .sorted(Comparator.comparingLong(Change::getVersion))
+                .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
     }
 
     HomeTable table() {
         return requireNonNull(table, "not resident");
     }
 
-    /** A view. */
-    Map<ItemName, Pending> pending() {
-        return pending;
+    List<Pending> pending() {
+        return pending.all();
     }
 
     /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. */
     @Nullable
     Change arrived(byte[] name) {
-        Pending found = pending.isEmpty() ? null : pending.get(new ItemName(name));
+        Pending found = pending.of(new ItemName(name));
         return found != null && found.arrived ? found.change : null;
     }
 
@@ -111,6 +113,12 @@ public final class HomeState implements RangeState {
         return highestVersion;
     }
 
+    @Override
+    public boolean needsRows(Command command) {
+        HomeBatch batch = command.getHome();
+        return !command.hasForget() && (!batch.getFresh() || batch.getAgainCount() > 0);
+    }
+
     /** Returns a decision for each of the batch's {@code again}, then for each of its writes. */
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
@@ -120,9 +128,7 @@ public final class HomeState implements RangeState {
         }
         HomeBatch batch = command.getHome();
         for (Place done : batch.getDoneList()) {
-            pending.computeIfPresent(
-                    ItemName.of(done.getName()),
-                    (name, found) -> found.change.getVersion() == done.getVersion() ? null : found);
+            pending.remove(done.getVersion());
         }
         int again = batch.getAgainCount();
         Decision[] decisions = new Decision[again + batch.getWritesCount()];
@@ -131,18 +137,21 @@ public final class HomeState implements RangeState {
         }
         ItemName[] names = new ItemName[batch.getWritesCount()];
         Arrays.setAll(names, i -> ItemName.of(batch.getWrites(i).getName()));
-        table().prefetch(names);
+        if (table != null) {
+            table.prefetch(names);
+        }
         for (int i = 0; i < names.length; i++) {
-            decisions[again + i] = decide(names[i], batch.getWrites(i), batch.getCells(i), batch.getClock(), changes);
+            boolean misrouted =
+                    !span.contains(names[i].homeKey()) || (!batch.getFresh() && pending.of(names[i]) != null);
+            decisions[again + i] = misrouted
+                    ? MISROUTED
+                    : decide(names[i], batch.getWrites(i), batch.getCells(i), batch.getClock(), changes);
         }
         return decisions;
     }
 
     private Decision decide(ItemName name, Write write, long cell, long clock, Changes changes) {
-        if (!span.contains(name.homeKey()) || pending.containsKey(name)) {
-            return MISROUTED;
-        }
-        HomeRow row = table().get(name);
+        HomeRow row = table == null ? HomeRow.ABSENT : table.get(name);
         Receipt last = row.receiptOf(write.getClient(), forgotten);
         if (last != null && last.stamp() == write.getStamp()) {
             return new Decision(result(last), null, last.existed(), true);
@@ -172,28 +181,29 @@ public final class HomeState implements RangeState {
                     .setCell(cell)
                     .setLat(write.getLat())
                     .setLon(write.getLon())
-                    .setValue(write.getValue());
+                    .setValue(write.getValue())
+                    .setFresh(!row.exists());
         }
         if (row.exists() && row.cell() != to) {
             change.setOrigin(row.cell());
         }
-        Pending logged = new Pending(change.build());
-        pending.put(name, logged);
+        Pending logged = new Pending(name, change.build());
+        pending.add(logged);
         store(name, row, new HomeRow(to, version, receipts), changes);
         return new Decision(null, logged, row.exists(), false);
     }
 
     /** Gives a change that met a floor a newer version. */
     private Decision renumber(Place again, long clock, Changes changes) {
-        ItemName name = ItemName.of(again.getName());
-        Pending old = pending.get(name);
-        if (old == null || old.change.getVersion() != again.getVersion()) {
+        Pending old = pending.remove(again.getVersion());
+        if (old == null) {
             return MISROUTED;
         }
+        ItemName name = old.name;
         long version = nextVersion(clock);
         Pending renumbered =
-                new Pending(old.change.toBuilder().setVersion(version).build());
-        pending.put(name, renumbered);
+                new Pending(name, old.change.toBuilder().setVersion(version).build());
+        pending.add(renumbered);
         HomeRow row = table().get(name);
         List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
                 .map(r -> r.version() == again.getVersion()
@@ -217,7 +227,9 @@ public final class HomeState implements RangeState {
         }
         bytes += (long) grown * name.bytes().length;
         Key key = name.homeKey();
-        table().put(key.cell(), name.bytes(), row);
+        if (table != null) {
+            table.put(key.cell(), name.bytes(), row);
+        }
         changes.putRow(key, name.bytes(), row.encode());
     }
 
@@ -258,8 +270,7 @@ public final class HomeState implements RangeState {
                 .setBytes(bytes)
                 .setMark(highestVersion)
                 .setForgotten(forgotten)
-                .addAllPending(
-                        pending.values().stream().map(each -> each.change).toList())
+                .addAllPending(pending.all().stream().map(each -> each.change).toList())
                 .build();
     }
 
@@ -328,15 +339,15 @@ public final class HomeState implements RangeState {
                 .setItems(totals[0])
                 .setBytes(totals[1])
                 .clearPending()
-                .addAllPending(pending.entrySet().stream()
-                        .filter(entry -> !entry.getKey().homeKey().isBefore(from))
-                        .map(entry -> entry.getValue().change)
+                .addAllPending(pending.all().stream()
+                        .filter(each -> !each.name.homeKey().isBefore(from))
+                        .map(each -> each.change)
                         .toList())
                 .build();
         HomeState right = new HomeState(new Span(from, span.end()), meta);
         right.table = moved;
         counts = null;
-        pending.keySet().removeAll(right.pending.keySet());
+        meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));
         items -= totals[0];
         bytes -= totals[1];
         span = new Span(span.start(), from);
@@ -355,11 +366,7 @@ public final class HomeState implements RangeState {
     /** A client still waits for a pending change, so the time of its receipt must not start to run. */
     @Override
     public long unforgottenMark() {
-        long mark = highestVersion;
-        for (Pending each : pending.values()) {
-            mark = Math.min(mark, each.change.getVersion() - 1);
-        }
-        mark = Math.max(mark, highestVersion - MAX_HELD_BACK_MICROS);
+        long mark = Math.clamp(pending.lowestVersion() - 1, highestVersion - MAX_HELD_BACK_MICROS, highestVersion);
         return mark > forgotten ? mark : 0;
     }
 }

@@ -59,6 +59,12 @@ final class HomeTable {
         return directory[slot(key)].get(key, name.bytes());
     }
 
+    /** Whether the name has a row, if only for its receipts. */
+    boolean has(ItemName name) {
+        long key = name.homeKey().cell();
+        return directory[slot(key)].has(key, name.bytes());
+    }
+
     /** As the cell of {@link #get}, but cheaper. */
     long cell(ItemName name) {
         long key = name.homeKey().cell();

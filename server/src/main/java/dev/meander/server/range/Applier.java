@@ -48,7 +48,9 @@ final class Applier {
             if (command == null) {
                 command = Protos.parseInPlace(Command.parser(), entry.getCommand());
             }
-            if (needsRows(command) && (!replica.use(nowNanos) || replicas.persistence.isBacklogged())) {
+            if (changesRows(command)
+                    && (!replicas.residency.prepare(replica, command, nowNanos)
+                            || replicas.persistence.isBacklogged())) {
                 return;
             }
             applied++;
@@ -61,7 +63,7 @@ final class Applier {
         }
     }
 
-    private static boolean needsRows(Command command) {
+    private static boolean changesRows(Command command) {
         return command.hasSteps() || command.hasHome() || command.hasForget() || command.hasSplit();
     }
 

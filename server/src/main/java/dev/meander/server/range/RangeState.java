@@ -39,7 +39,12 @@ public interface RangeState {
 
     long memoryBytes();
 
-    /** Needs residence, and must give the same state on every replica. The result goes to the proposer. */
+    /** False only if applying the command has the same effect whether or not the state is resident. */
+    default boolean needsRows(Command command) {
+        return true;
+    }
+
+    /** Must give the same state on every replica. The result goes to the proposer. */
     @Nullable
     Object apply(Command command, Changes changes);
 

@@ -1,13 +1,16 @@
 package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
+import static dev.meander.server.base.Counters.Event.RANGES_FILLED_ON_DISK;
 import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
 
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
+import dev.meander.wire.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +23,17 @@ final class Residency {
     private static final int BYTES_PER_ITEM = 80;
 
     private static final double FILL_TO = 0.8;
+    /** An import may go on a little after it counts as over. */
+    private static final long IMPORT_TAIL_NANOS = 300_000_000L;
 
     private final Replicas replicas;
     private final Services services;
     private final long budget;
     /** Replicas that want their rows; with a loader once the read has begun, after which they must not apply. */
     private final Map<Replica, RangeState.Loader> reading = new LinkedHashMap<>();
+
+    /** Replicas that an import is filling on disk alone, and when it last did. */
+    private final Map<Replica, Long> imported = new HashMap<>();
 
     private final List<Replica> wanted = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
@@ -57,6 +65,32 @@ final class Residency {
         return logBytes < budget / 8;
     }
 
+    /**
+     * Whether the replica can apply the command now; if not, its rows will soon be in memory. A range that an import
+     * finds empty leaves memory, since loading it once afterwards, in key order, costs a fraction of inserting its rows.
+     */
+    boolean prepare(Replica replica, Command command, long nowNanos) {
+        RangeState state = replica.state();
+        if ((state.resident() && !isWorthShedding(replica)) || state.needsRows(command)) {
+            return replica.use(nowNanos);
+        }
+        if (state.resident()) {
+            evict(state);
+            services.counters().count(RANGES_FILLED_ON_DISK);
+        }
+        if (replicas.importing() || imported.containsKey(replica)) {
+            imported.put(replica, nowNanos);
+        }
+        return true;
+    }
+
+    /** The leader of a home looks up every name. */
+    private boolean isWorthShedding(Replica replica) {
+        return replicas.importing()
+                && replica.state().items() == 0
+                && (replica.kind() == RangeKind.GROUND || !replica.raft().isLeader());
+    }
+
     void load(Replica replica) {
         if (!isAwaited(replica)) {
             wanted.add(replica);
@@ -77,6 +111,7 @@ final class Residency {
     void cancel(Replica replica) {
         reading.remove(replica);
         wanted.remove(replica);
+        imported.remove(replica);
     }
 
     void tick(long nowNanos) {
@@ -87,7 +122,10 @@ final class Residency {
             logBytes += replica.raft().logBytes();
         }
         if (used > budget) {
-            evict(nowNanos);
+            evictColdest(nowNanos);
+        }
+        if (!replicas.importing()) {
+            imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
         }
         fill();
     }
@@ -97,14 +135,14 @@ final class Residency {
             return;
         }
         for (Replica replica : replicas.all()) {
-            if (loadIfRoom(replica)) {
+            if (!imported.containsKey(replica) && loadIfRoom(replica)) {
                 return;
             }
         }
     }
 
     /** Ground goes first: writes fall evenly on all homes, so none of those is ever cold. */
-    private void evict(long nowNanos) {
+    private void evictColdest(long nowNanos) {
         List<Replica> coldestFirst = replicas.all().stream()
                 .filter(replica -> replica.state().memoryBytes() > 0 && nowNanos - replica.usedNanos > MIN_IDLE_NANOS)
                 .sorted(Comparator.comparing((Replica replica) ->
@@ -114,10 +152,14 @@ final class Residency {
         for (int i = 0; i < coldestFirst.size() && used > budget; i++) {
             RangeState state = coldestFirst.get(i).state();
             used -= state.memoryBytes();
-            state.save(replicas.persistence.changes());
-            state.evict();
+            evict(state);
             services.counters().count(RANGES_EVICTED);
         }
+    }
+
+    private void evict(RangeState state) {
+        state.save(replicas.persistence.changes());
+        state.evict();
     }
 
     private void startReads() {

@@ -1,0 +1,119 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Write;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Fault;
+import dev.meander.sim.cluster.Meddler;
+import dev.meander.sim.cluster.Nemesis;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Pace;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Ranges that an import finds empty take its items without holding them in memory. */
+class ImportScenarioTest {
+    private static final int BATCHES = 40;
+    private static final int BATCH = 30;
+    private static final List<Fault> FAULTS = List.of(
+            Fault.BAD_WEATHER,
+            Fault.BAD_WEATHER,
+            Fault.RESETS,
+            Fault.POWER_LOSS,
+            Fault.CLEAN_STOP,
+            Fault.PAUSE,
+            Fault.ISOLATION,
+            Fault.LAG);
+
+    @Test
+    void rangesAreLoadedOnceAfterwards() {
+        Stage stage = laidOut(1);
+        long before = count(stage, "ranges_loaded");
+        for (int batch = 0; batch < BATCHES; batch++) {
+            insert(stage, batch);
+            stage.world.runFor(100 * MILLIS);
+        }
+        long shed = count(stage, "ranges_filled_on_disk");
+        assertThat(shed).isGreaterThan(20);
+        assertThat(count(stage, "ranges_loaded")).isEqualTo(before);
+
+        stage.world.runFor(10 * SECONDS);
+        assertThat(count(stage, "ranges_loaded")).isEqualTo(before + shed);
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void faultsMovesAndQueriesMeanwhileChangeNoResult(long seed) {
+        Stage stage = laidOut(seed);
+        Meddler meddler = new Meddler(
+                stage.cluster,
+                List.of(Meddler.Kind.values()),
+                () -> Stage.key(Stage.bike(0), stage.town.place()),
+                SECONDS);
+        Nemesis nemesis = new Nemesis(stage.cluster, meddler, List.of(stage.town), 3 * SECONDS);
+        meddler.start();
+        for (int batch = 0; batch < BATCHES; batch++) {
+            insert(stage, batch);
+            stage.world.runFor(stage.world.between(MILLIS, 300 * MILLIS));
+            if (stage.world.chance(0.15)) {
+                nemesis.inject(stage.world.pick(FAULTS));
+            }
+            if (stage.world.chance(0.25)) {
+                Edit edit = new Edit(
+                        Stage.bike(batch * BATCH),
+                        stage.world.chance(0.5) ? stage.town.place() : null,
+                        0,
+                        Condition.NONE);
+                stage.client.write(List.of(edit), outcomes -> {});
+            }
+            if (stage.world.chance(0.1)) {
+                stage.client.read(Question.search(new Area.Circle(stage.town.place(), 300)), Pace.EAGER, result -> {});
+            }
+        }
+        meddler.stop();
+        nemesis.repairAll();
+        assertThat(stage.finish()).containsKey("ranges_filled_on_disk");
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("import.seeds", 40));
+    }
+
+    private static Stage laidOut(long seed) {
+        Stage stage = new Stage(seed, 6, Map.of("range.max-items", "200"));
+        List<Write> sample = Stream.generate(stage.town::place)
+                .limit(2000)
+                .map(place -> Write.put("bikes", "b", place.lat(), place.lon(), new byte[0]))
+                .toList();
+        CompletableFuture<Boolean> taken = stage.client.client.layOut(sample, BATCHES * BATCH + 20, 0);
+        stage.cluster.await("the layout to be taken", 10, taken::isDone);
+        stage.world.runFor(15 * SECONDS);
+        return stage;
+    }
+
+    private static void insert(Stage stage, int batch) {
+        List<Edit> edits = IntStream.range(batch * BATCH, (batch + 1) * BATCH)
+                .mapToObj(number -> Edit.put(Stage.bike(number), stage.town.place()))
+                .toList();
+        stage.client.write(edits, outcomes -> {});
+    }
+
+    private static long count(Stage stage, String event) {
+        return stage.cluster.running().stream()
+                .mapToLong(machine -> machine.node().counters().getOrDefault(event, 0L))
+                .sum();
+    }
+}
