@@ -23,11 +23,7 @@ public final class Answer {
         this.trace = trace;
         this.chunks = chunks;
         this.rows = rows;
-        int count = rows.size();
-        for (Chunk chunk : chunks) {
-            count += chunk.count;
-        }
-        this.size = count;
+        this.size = rows.size() + Chunk.count(chunks);
     }
 
     public int size() {

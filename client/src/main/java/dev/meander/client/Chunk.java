@@ -6,57 +6,197 @@ import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Packer;
+import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.LayerRows;
 import dev.meander.wire.WireItem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One or more consecutive {@link Rows} of one layer, in the array that they arrived in. */
+/** One or more consecutive rows of a pack, in the array that they arrived in; see {@link Packs}. */
 final class Chunk {
+    /** The memory of one, beyond its pack. */
+    static final int BYTES = 88;
+
+    private static final int SHORT_BYTES = 2 * Long.BYTES;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
     final String layer;
-    final byte[] rows;
+    final byte[] bytes;
     final int count;
     // Where the first row's parts are.
-    final int headersAt;
-    final int idsAt;
+    final int tailsAt;
     final int valuesAt;
+    private final int headersAt;
+    /** Negative if no row of the pack has a value. */
+    private final int lengthsAt;
 
-    Chunk(String layer, byte[] rows, int count, int headersAt, int idsAt, int valuesAt) {
+    private final int tailsEnd;
+    private final int valuesEnd;
+    private final int packingAt;
+    private final int prefixBytes;
+    private final int headerBytes;
+    private final Packs.Field idLengths;
+    private volatile byte @Nullable [] whole;
+
+    private Chunk(String layer, byte[] bytes, int pack) {
         this.layer = layer;
-        this.rows = rows;
-        this.count = count;
-        this.headersAt = headersAt;
-        this.idsAt = idsAt;
-        this.valuesAt = valuesAt;
+        this.bytes = bytes;
+        count = Packs.rows(bytes, pack);
+        packingAt = pack + Packs.SIZES_BYTES;
+        prefixBytes = Packs.prefixBytes(bytes, packingAt);
+        headerBytes = Packs.headerBytes(bytes, packingAt);
+        headersAt = packingAt + Packs.PACKING_BYTES + prefixBytes;
+        idLengths = Packs.idLengths(bytes, packingAt);
+        tailsAt = headersAt + headerBytes * count;
+        tailsEnd = tailsAt + Packs.tailBytes(bytes, pack);
+        int valueBytes = Packs.valueBytes(bytes, pack);
+        lengthsAt = valueBytes == 0 ? -1 : tailsEnd;
+        valuesAt = valueBytes == 0 ? tailsEnd : tailsEnd + Packs.LENGTH_BYTES * count;
+        valuesEnd = valuesAt + valueBytes;
     }
 
-    static Chunk of(LayerRows layer) {
-        ByteString rows = layer.getRows();
-        Backing backing = new Backing(rows);
-        return new Chunk(
-                layer.getLayer(),
-                backing.array == null ? rows.toByteArray() : backing.array,
-                layer.getCount(),
-                backing.at,
-                backing.at + Rows.HEADER_BYTES * layer.getCount(),
-                backing.at + rows.size() - layer.getValueBytes());
+    /** Some rows of another chunk. */
+    Chunk(Chunk all, int from, int to) {
+        layer = all.layer;
+        bytes = all.bytes;
+        count = to - from;
+        packingAt = all.packingAt;
+        prefixBytes = all.prefixBytes;
+        headerBytes = all.headerBytes;
+        idLengths = all.idLengths;
+        headersAt = all.headerAt(from);
+        lengthsAt = all.lengthsAt < 0 ? -1 : all.lengthsAt + Packs.LENGTH_BYTES * from;
+        tailsAt = all.tailsAt + IntStream.range(0, from).map(all::tailBytes).sum();
+        tailsEnd = tailsAt + IntStream.range(from, to).map(all::tailBytes).sum();
+        valuesAt = all.valuesAt + IntStream.range(0, from).map(all::valueBytes).sum();
+        valuesEnd = valuesAt + IntStream.range(from, to).map(all::valueBytes).sum();
+    }
+
+    static void addAll(LayerRows layer, List<Chunk> into) {
+        ByteString packs = layer.getPacks();
+        Backing backing = new Backing(packs);
+        byte[] bytes = backing.array == null ? packs.toByteArray() : backing.array;
+        for (int at = backing.at; at < backing.at + packs.size(); ) {
+            Chunk chunk = new Chunk(layer.getLayer(), bytes, at);
+            into.add(chunk);
+            at = chunk.valuesEnd;
+        }
     }
 
     static Chunk of(ItemName name, WireItem item, boolean withValue) {
-        ByteString value = withValue ? item.getValue() : ByteString.EMPTY;
-        int idBytes = name.bytes().length - name.idOffset();
-        byte[] row = new byte[Rows.HEADER_BYTES + idBytes + value.size()];
-        Rows.putHeader(row, 0, item.getLat(), item.getLon(), item.getVersion(), idBytes, value.size());
-        System.arraycopy(name.bytes(), name.idOffset(), row, Rows.HEADER_BYTES, idBytes);
-        value.copyTo(row, Rows.HEADER_BYTES + idBytes);
-        return new Chunk(name.layer(), row, 1, 0, Rows.HEADER_BYTES, Rows.HEADER_BYTES + idBytes);
+        return new Chunk(name.layer(), Packer.pack(List.of(stored(name, item, withValue))), 0);
     }
 
-    int headerAt(int row) {
-        return headersAt + Rows.HEADER_BYTES * row;
+    static byte[] stored(ItemName name, WireItem item, boolean withValue) {
+        return Rows.of(
+                name, item.getLat(), item.getLon(), item.getVersion(), withValue ? item.getValue() : ByteString.EMPTY);
+    }
+
+    static int count(List<Chunk> chunks) {
+        int count = 0;
+        for (Chunk chunk : chunks) {
+            count += chunk.count;
+        }
+        return count;
+    }
+
+    double lat(int row) {
+        return Packs.lats(bytes, packingAt).degrees(bytes, headerAt(row));
+    }
+
+    double lon(int row) {
+        return Packs.lons(bytes, packingAt).degrees(bytes, headerAt(row));
+    }
+
+    long version(int row) {
+        return Packs.versions(bytes, packingAt).of(bytes, headerAt(row));
+    }
+
+    int idBytes(int row) {
+        return (int) (idLengths.width() == 0 ? idLengths.base() : idLengths.of(bytes, headerAt(row)));
+    }
+
+    int tailBytes(int row) {
+        return idBytes(row) - prefixBytes;
+    }
+
+    int valueBytes(int row) {
+        return lengthsAt < 0 ? 0 : Packs.length(bytes, lengthsAt + Packs.LENGTH_BYTES * row);
+    }
+
+    byte[] id(int row, int tailAt) {
+        byte[] id = new byte[idBytes(row)];
+        System.arraycopy(bytes, packingAt + Packs.PACKING_BYTES, id, 0, prefixBytes);
+        System.arraycopy(bytes, tailAt, id, prefixBytes, id.length - prefixBytes);
+        return id;
+    }
+
+    /** The whole ids back to back, in the scratch if it is large enough and otherwise in a new one. */
+    byte[] ids(byte[] scratch) {
+        int room = allIdBytes() + SHORT_BYTES;
+        byte[] ids = scratch.length < room ? new byte[2 * room] : scratch;
+        copyIds(ids);
+        return ids;
+    }
+
+    /** An array with every id in one piece, and every value. Made when first asked for, if the ids share a prefix. */
+    byte[] whole() {
+        byte[] made = prefixBytes == 0 ? bytes : whole;
+        if (made == null) {
+            made = new byte[allIdBytes() + Math.max(SHORT_BYTES, valuesEnd - valuesAt)];
+            copyIds(made);
+            System.arraycopy(bytes, valuesAt, made, allIdBytes(), valuesEnd - valuesAt);
+            whole = made;
+        }
+        return made;
+    }
+
+    int idInWhole(int row, int tailAt) {
+        return prefixBytes == 0 ? tailAt : prefixBytes * row + tailAt - tailsAt;
+    }
+
+    int valueInWhole(int valueAt) {
+        return prefixBytes == 0 ? valueAt : allIdBytes() + valueAt - valuesAt;
+    }
+
+    private int headerAt(int row) {
+        return headersAt + headerBytes * row;
+    }
+
+    private int allIdBytes() {
+        return prefixBytes * count + tailsEnd - tailsAt;
+    }
+
+    /** May write {@link #SHORT_BYTES} past their end. */
+    private void copyIds(byte[] into) {
+        int tailAt = tailsAt;
+        int at = 0;
+        for (int row = 0; row < count; row++) {
+            int tail = tailBytes(row);
+            copy(packingAt + Packs.PACKING_BYTES, into, at, prefixBytes);
+            copy(tailAt, into, at + prefixBytes, tail);
+            tailAt += tail;
+            at += prefixBytes + tail;
+        }
+    }
+
+    /** Most parts of ids are short, and two words cost a fraction of a call. */
+    private void copy(int from, byte[] into, int at, int length) {
+        if (length <= SHORT_BYTES && from <= bytes.length - SHORT_BYTES) {
+            WORD.set(into, at, (long) WORD.get(bytes, from));
+            WORD.set(into, at + Long.BYTES, (long) WORD.get(bytes, from + Long.BYTES));
+        } else {
+            System.arraycopy(bytes, from, into, at, length);
+        }
     }
 
     byte[] layerBytes() {

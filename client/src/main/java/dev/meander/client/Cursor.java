@@ -3,12 +3,14 @@ package dev.meander.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Circle;
-import dev.meander.protocol.Rows;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Walks an answer. Starts before the first item. Only {@link #id}, {@link #value} and {@link #item} allocate. */
+/**
+ * Walks an answer. Starts before the first item. Only {@link #id}, {@link #value} and {@link #item} allocate for each
+ * item.
+ */
 public final class Cursor {
     private final List<Chunk> chunks;
     /** The items in order, for a sorted answer; the chunks are then not used. */
@@ -17,10 +19,9 @@ public final class Cursor {
     private final Circle centre;
     private int nextIndex;
     private int leftInChunk;
-    private String layer = "";
-    private byte[] rows = {};
-    private int at;
-    private int idAt;
+    private @Nullable Chunk chunk;
+    private int row;
+    private int tailAt;
     private int valueAt;
 
     Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre) {
@@ -33,47 +34,44 @@ public final class Cursor {
     public boolean next() {
         if (leftInChunk > 0) {
             leftInChunk--;
-            idAt += idLength();
+            tailAt += chunk().tailBytes(row);
             valueAt += valueLength();
-            at += Rows.HEADER_BYTES;
+            row++;
             return true;
         }
         if (nextIndex == (order == null ? chunks.size() : order.size())) {
             return false;
         }
-        Chunk chunk;
         if (order == null) {
             chunk = chunks.get(nextIndex++);
             leftInChunk = chunk.count - 1;
-            at = chunk.headersAt;
-            idAt = chunk.idsAt;
+            row = 0;
+            tailAt = chunk.tailsAt;
             valueAt = chunk.valuesAt;
         } else {
-            Row row = order.get(nextIndex++);
-            chunk = row.chunk;
-            at = row.at;
-            idAt = row.idAt;
-            valueAt = row.valueAt;
+            Row next = order.get(nextIndex++);
+            chunk = next.chunk;
+            row = next.row;
+            tailAt = next.tailAt;
+            valueAt = next.valueAt;
         }
-        layer = chunk.layer;
-        rows = chunk.rows;
         return true;
     }
 
     public String layer() {
-        return layer;
+        return chunk().layer;
     }
 
     public double lat() {
-        return Rows.lat(rows, at);
+        return chunk().lat(row);
     }
 
     public double lon() {
-        return Rows.lon(rows, at);
+        return chunk().lon(row);
     }
 
     public long version() {
-        return Rows.version(rows, at);
+        return chunk().version(row);
     }
 
     public double distanceMeters() {
@@ -82,34 +80,41 @@ public final class Cursor {
 
     /** The array that holds this item's id (UTF-8) and value, not to be changed. It differs from item to item. */
     public byte[] bytes() {
-        return rows;
+        return chunk().whole();
     }
 
     public int idOffset() {
-        return idAt;
+        return chunk().idInWhole(row, tailAt);
     }
 
     public int idLength() {
-        return Rows.idBytes(rows, at);
+        return chunk().idBytes(row);
     }
 
     public int valueOffset() {
-        return valueAt;
+        return chunk().valueInWhole(valueAt);
     }
 
     public int valueLength() {
-        return Rows.valueBytes(rows, at);
+        return chunk().valueBytes(row);
     }
 
     public String id() {
-        return new String(rows, idOffset(), idLength(), UTF_8);
+        return new String(chunk().id(row, tailAt), UTF_8);
     }
 
     public byte[] value() {
-        return Arrays.copyOfRange(rows, valueOffset(), valueOffset() + valueLength());
+        return Arrays.copyOfRange(chunk().bytes, valueAt, valueAt + valueLength());
     }
 
     public Item item() {
         return new Item(layer(), id(), lat(), lon(), value(), version());
+    }
+
+    private Chunk chunk() {
+        if (chunk == null) {
+            throw new IllegalStateException("the cursor is before the first item; call next()");
+        }
+        return chunk;
     }
 }

@@ -3,7 +3,6 @@ package dev.meander.client;
 import dev.meander.geo.Area;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Rows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -30,7 +29,7 @@ abstract class DistinctRows implements Results {
             return;
         }
         if (seen == null) {
-            seen = new SeenNames(random.nextLong(), count(chunks));
+            seen = new SeenNames(random.nextLong(), Chunk.count(chunks));
         }
         List<Chunk> fresh = new ArrayList<>(chunks.size());
         for (Chunk chunk : chunks) {
@@ -52,13 +51,15 @@ abstract class DistinctRows implements Results {
     /** Repeats are rare, and ruling them out takes a third of the time of remembering names. May wrongly say no. */
     private boolean areDistinct(List<Chunk> chunks) {
         IdHash hasher = new IdHash(random.nextLong());
-        int[] prints = new int[4 * Integer.highestOneBit(1 + count(chunks) * 3 / 2)];
+        int[] prints = new int[4 * Integer.highestOneBit(1 + Chunk.count(chunks) * 3 / 2)];
+        byte[] ids = {};
         for (Chunk chunk : chunks) {
             int layer = chunk.layer.hashCode();
-            int at = chunk.idsAt;
+            ids = chunk.ids(ids);
+            int at = 0;
             for (int row = 0; row < chunk.count; row++) {
-                int end = at + Rows.idBytes(chunk.rows, chunk.headerAt(row));
-                long hash = hasher.of(chunk.rows, at, end) + 2L * layer;
+                int end = at + chunk.idBytes(row);
+                long hash = hasher.of(ids, at, end) + 2L * layer;
                 int print = (int) hash | 1;
                 int slot = (int) (hash >>> 32) & (prints.length - 1);
                 for (; prints[slot] != 0; slot = (slot + 1) & (prints.length - 1)) {
@@ -73,27 +74,16 @@ abstract class DistinctRows implements Results {
         return true;
     }
 
-    private static int count(List<Chunk> chunks) {
-        return chunks.stream().mapToInt(chunk -> chunk.count).sum();
-    }
-
     private static void cutAround(BitSet repeats, Chunk chunk, List<Chunk> into) {
         if (repeats.isEmpty()) {
             into.add(chunk);
             return;
         }
-        int idAt = chunk.idsAt;
-        int valueAt = chunk.valuesAt;
-        for (int row = 0; row < chunk.count; ) {
-            int repeat = repeats.nextSetBit(row);
-            int end = repeat < 0 ? chunk.count : repeat;
-            if (end > row) {
-                into.add(new Chunk(chunk.layer, chunk.rows, end - row, chunk.headerAt(row), idAt, valueAt));
-            }
-            for (; row < Math.min(end + 1, chunk.count); row++) {
-                idAt += Rows.idBytes(chunk.rows, chunk.headerAt(row));
-                valueAt += Rows.valueBytes(chunk.rows, chunk.headerAt(row));
-            }
+        for (int from = repeats.nextClearBit(0); from < chunk.count; ) {
+            int repeat = repeats.nextSetBit(from);
+            int to = repeat < 0 ? chunk.count : repeat;
+            into.add(new Chunk(chunk, from, to));
+            from = repeats.nextClearBit(to + 1);
         }
     }
 }

@@ -242,14 +242,13 @@ class Query extends GroundRead<Piece> {
         if (verdict != NoteWindow.Verdict.MERGE) {
             asks.clear();
         }
-        List<Chunk> chunks = new ArrayList<>(reply.getLayersCount());
+        List<Chunk> chunks = new ArrayList<>();
         long bytes = 0;
         for (LayerRows layer : reply.getLayersList()) {
-            bytes += layer.getRows().size() + (search.sorted ? (long) Row.BYTES * layer.getCount() : 0);
-            if (layer.getCount() > 0) {
-                chunks.add(Chunk.of(layer));
-            }
+            bytes += layer.getPacks().size();
+            Chunk.addAll(layer, chunks);
         }
+        bytes += (long) Chunk.BYTES * chunks.size() + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0);
         if (results.keepsRows()) {
             scope.hold(bytes);
         }

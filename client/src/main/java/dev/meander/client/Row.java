@@ -4,7 +4,6 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Rows;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -29,30 +28,29 @@ final class Row {
     };
 
     final Chunk chunk;
-    final int at;
-    final int idAt;
+    final int row;
+    final int tailAt;
     final int valueAt;
     final double distanceMeters;
+    private byte @Nullable [] id;
     private @Nullable ItemName name;
     private @Nullable Key key;
 
-    private Row(Chunk chunk, int at, int idAt, int valueAt, double distanceMeters) {
+    private Row(Chunk chunk, int row, int tailAt, int valueAt, double distanceMeters) {
         this.chunk = chunk;
-        this.at = at;
-        this.idAt = idAt;
+        this.row = row;
+        this.tailAt = tailAt;
         this.valueAt = valueAt;
         this.distanceMeters = distanceMeters;
     }
 
     static void addAll(Chunk chunk, Circle centre, List<Row> into) {
-        byte[] rows = chunk.rows;
-        int idAt = chunk.idsAt;
+        int tailAt = chunk.tailsAt;
         int valueAt = chunk.valuesAt;
-        for (int i = 0; i < chunk.count; i++) {
-            int at = chunk.headerAt(i);
-            into.add(new Row(chunk, at, idAt, valueAt, centre.distanceMeters(Rows.lat(rows, at), Rows.lon(rows, at))));
-            idAt += Rows.idBytes(rows, at);
-            valueAt += Rows.valueBytes(rows, at);
+        for (int row = 0; row < chunk.count; row++) {
+            into.add(new Row(chunk, row, tailAt, valueAt, centre.distanceMeters(chunk.lat(row), chunk.lon(row))));
+            tailAt += chunk.tailBytes(row);
+            valueAt += chunk.valueBytes(row);
         }
     }
 
@@ -78,25 +76,28 @@ final class Row {
 
     ItemName name() {
         if (name == null) {
-            name = ItemName.of(chunk.layerBytes(), Arrays.copyOfRange(chunk.rows, idAt, idEnd()));
+            name = ItemName.of(chunk.layerBytes(), id());
         }
         return name;
     }
 
     Key key() {
         if (key == null) {
-            key = name().groundKey(Geo.cell(Rows.lat(chunk.rows, at), Rows.lon(chunk.rows, at)));
+            key = name().groundKey(Geo.cell(chunk.lat(row), chunk.lon(row)));
         }
         return key;
     }
 
-    private int idEnd() {
-        return idAt + Rows.idBytes(chunk.rows, at);
+    private byte[] id() {
+        if (id == null) {
+            id = chunk.id(row, tailAt);
+        }
+        return id;
     }
 
     private static int byName(Row a, Row b) {
         return a.chunk.layer.equals(b.chunk.layer)
-                ? Arrays.compareUnsigned(a.chunk.rows, a.idAt, a.idEnd(), b.chunk.rows, b.idAt, b.idEnd())
+                ? Arrays.compareUnsigned(a.id(), b.id())
                 : Arrays.compareUnsigned(a.chunk.layerBytes(), b.chunk.layerBytes());
     }
 }

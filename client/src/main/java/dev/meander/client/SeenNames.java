@@ -2,7 +2,7 @@ package dev.meander.client;
 
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Rows;
+import dev.meander.protocol.Packs;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +18,6 @@ final class SeenNames {
     /** Below this a segment grows fourfold: its bytes do not matter yet, and its time does. */
     private static final int SMALL_BUCKETS = 1024;
 
-    private static final int GROUP = 64;
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
     private record Hashes(IdHash print, IdHash extra) {}
@@ -26,8 +25,9 @@ final class SeenNames {
     private final long seed;
     private final Segment[] segments = new Segment[SEGMENTS];
     private final Map<String, Hashes> byLayer = new HashMap<>();
-    private final long[] groupPrints = new long[GROUP];
-    private final int[] groupExtras = new int[GROUP];
+    private final long[] rowPrints = new long[Packs.MAX_ROWS];
+    private final int[] rowExtras = new int[Packs.MAX_ROWS];
+    private byte[] ids = {};
 
     /** Never read: it only keeps the compiler from dropping the loads that warm the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -45,26 +45,23 @@ final class SeenNames {
     BitSet addAll(Chunk chunk) {
         BitSet repeats = new BitSet(0);
         Hashes hashes = hashesOf(chunk.layer);
-        byte[] rows = chunk.rows;
-        int at = chunk.idsAt;
-        for (int first = 0; first < chunk.count; first += GROUP) {
-            int size = Math.min(GROUP, chunk.count - first);
-            for (int i = 0; i < size; i++) {
-                int end = at + Rows.idBytes(rows, chunk.headerAt(first + i));
-                groupPrints[i] = hashes.print.of(rows, at, end);
-                groupExtras[i] = (int) hashes.extra.of(rows, at, end);
-                at = end;
-            }
-            // With no branch between them, a group's cache misses overlap instead of coming one after another.
-            long sum = 0;
-            for (int i = 0; i < size; i++) {
-                sum += segment(groupExtras[i]).touch(groupPrints[i]);
-            }
-            touched += sum;
-            for (int i = 0; i < size; i++) {
-                if (!segment(groupExtras[i]).add(groupPrints[i], tag(groupExtras[i]))) {
-                    repeats.set(first + i);
-                }
+        ids = chunk.ids(ids);
+        int at = 0;
+        for (int row = 0; row < chunk.count; row++) {
+            int end = at + chunk.idBytes(row);
+            rowPrints[row] = hashes.print.of(ids, at, end);
+            rowExtras[row] = (int) hashes.extra.of(ids, at, end);
+            at = end;
+        }
+        // With no branch between them, the rows' cache misses overlap instead of coming one after another.
+        long sum = 0;
+        for (int row = 0; row < chunk.count; row++) {
+            sum += segment(rowExtras[row]).touch(rowPrints[row]);
+        }
+        touched += sum;
+        for (int row = 0; row < chunk.count; row++) {
+            if (!segment(rowExtras[row]).add(rowPrints[row], tag(rowExtras[row]))) {
+                repeats.set(row);
             }
         }
         return repeats;

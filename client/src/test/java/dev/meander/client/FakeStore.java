@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
@@ -12,6 +13,8 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Packer;
+import dev.meander.protocol.Packs;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Fetched;
@@ -199,7 +202,7 @@ final class FakeStore {
     }
 
     /** Rows whose ids are numbered {@code from} on. */
-    static Chunk numbered(String layer, int from, int count) {
+    static List<Chunk> numbered(String layer, int from, int count) {
         QueryReply.Builder reply = QueryReply.newBuilder();
         addRows(
                 reply,
@@ -209,26 +212,24 @@ final class FakeStore {
                                 .build())
                         .toList(),
                 false);
-        return Chunk.of(reply.getLayers(0));
+        List<Chunk> chunks = new ArrayList<>();
+        Chunk.addAll(reply.getLayers(0), chunks);
+        return chunks;
     }
 
     static void addRows(QueryReply.Builder reply, List<WireItem> items, boolean values) {
-        Map<String, List<Chunk>> layers = new TreeMap<>();
+        Map<String, List<byte[]>> layers = new TreeMap<>();
         for (WireItem item : items) {
             ItemName name = ItemName.of(item.getName());
-            layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>()).add(Chunk.of(name, item, values));
+            layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>()).add(Chunk.stored(name, item, values));
         }
         layers.forEach((layer, rows) -> {
             ByteString.Output out = ByteString.newOutput();
-            rows.forEach(row -> out.write(row.rows, 0, row.idsAt));
-            rows.forEach(row -> out.write(row.rows, row.idsAt, row.valuesAt - row.idsAt));
-            int valuesAt = out.size();
-            rows.forEach(row -> out.write(row.rows, row.valuesAt, row.rows.length - row.valuesAt));
-            reply.addLayers(LayerRows.newBuilder()
-                    .setLayer(layer)
-                    .setCount(rows.size())
-                    .setValueBytes(out.size() - valuesAt)
-                    .setRows(out.toByteString()));
+            for (List<byte[]> pack : Lists.partition(rows, Packs.MAX_ROWS)) {
+                byte[] bytes = Packer.pack(pack);
+                out.write(bytes, 0, bytes.length);
+            }
+            reply.addLayers(LayerRows.newBuilder().setLayer(layer).setPacks(out.toByteString()));
         });
     }
 }

@@ -115,6 +115,7 @@ final class LogicBenchmark implements Network {
         int names = 5_000_000;
         List<Chunk> pages = IntStream.range(0, names / 1000)
                 .mapToObj(i -> FakeStore.numbered("a", 1000 * i, 1000))
+                .flatMap(List::stream)
                 .toList();
         for (int round = 0; round < 3; round++) {
             SeenNames seen = new SeenNames(1, 1500);

@@ -6,6 +6,7 @@ import static dev.meander.wire.Message.BodyCase.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
@@ -101,13 +102,24 @@ class StreamTest {
         SeenNames seen = new SeenNames(1, 10);
         int half = 400_000;
 
-        assertThat(seen.addAll(FakeStore.numbered("a", 0, half)).cardinality()).isZero();
-        assertThat(seen.addAll(FakeStore.numbered("b", 0, half)).cardinality()).isZero();
+        assertThat(repeats(seen, FakeStore.numbered("a", 0, half))).isEmpty();
+        assertThat(repeats(seen, FakeStore.numbered("b", 0, half))).isEmpty();
         assertThat(seen.bytes()).isLessThan(16L * 2 * half);
-        assertThat(seen.addAll(FakeStore.numbered("b", half - 1000, 3000)).stream())
+        assertThat(repeats(seen, FakeStore.numbered("b", half - 1000, 3000)))
                 .containsExactlyElementsOf(IntStream.range(0, 1000).boxed().toList());
         assertThat(seen.contains(FakeStore.name("b", "checkin-" + half))).isTrue();
         assertThat(seen.contains(FakeStore.name("a", "checkin-" + half))).isFalse();
+    }
+
+    private static List<Integer> repeats(SeenNames seen, List<Chunk> chunks) {
+        List<Integer> repeats = new ArrayList<>();
+        int before = 0;
+        for (Chunk chunk : chunks) {
+            int first = before;
+            seen.addAll(chunk).stream().forEach(row -> repeats.add(first + row));
+            before += chunk.count;
+        }
+        return repeats;
     }
 
     private <T> int drain(Pages<T> pages, ToIntFunction<T> size) {

@@ -108,10 +108,15 @@ final class AreaSearch {
         for (int slot = from; slot < to; slot++) {
             met |= inside || !sieve.misses(branch.boxes, slot) ? 1L << slot : 0;
         }
-        Prefetch.children(branch, met, true);
+        long held = inside ? met : 0;
+        for (long rest = met & ~held; rest != 0; rest &= rest - 1) {
+            held |= sieve.holds(branch.boxes, Long.numberOfTrailingZeros(rest)) ? Long.lowestOneBit(rest) : 0;
+        }
+        // A block that is taken whole is not read until it is copied.
+        Prefetch.children(branch, met, held, true);
         for (; met != 0; met &= met - 1) {
             int slot = Long.numberOfTrailingZeros(met);
-            boolean childInside = inside || sieve.holds(branch.boxes, slot);
+            boolean childInside = (held >>> slot & 1) != 0;
             boolean childStraddles = straddles && (slot == from || slot == to - 1);
             if (branch.children[slot] instanceof Branch child) {
                 if (!descend(layer, child, childStraddles, childInside)) {
@@ -129,7 +134,7 @@ final class AreaSearch {
 
     private void scan(Layer layer, Block block, boolean straddles, boolean inside) {
         work += inside ? 1 : SIEVED_BLOCK_WORK;
-        long rows = straddles ? Block.range(block.rank(start), block.rank(stop)) : Block.first(block.size);
+        long rows = straddles ? RowSets.range(block.rank(start), block.rank(stop)) : RowSets.first(block.size);
         if (!inside && rows != 0) {
             rows = sieve.select(block, rows);
         }

@@ -3,7 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
-import dev.meander.protocol.Rows;
+import dev.meander.protocol.Packs;
 
 /**
  * Two ellipses in latitude and longitude, one wholly inside the circle and one around it. For a circle of 1 km they
@@ -26,6 +26,12 @@ final class CircleSieve extends Sieve {
     private final double innerLimit;
     private final double outerWeight;
     private final double outerLimit;
+    /** For rows, the limit below which an ellipse of the outer one's shape is inside the inner one. */
+    private final long innerBits;
+
+    private final long outerBits;
+    /** Whether the outer ellipse may cross the antimeridian. If not, the long way round only overstates a miss. */
+    private final boolean wraps;
 
     CircleSieve(Circle circle) {
         super(circle);
@@ -47,6 +53,11 @@ final class CircleSieve extends Sieve {
         } else {
             outerWeight = 0;
         }
+        double rowLimit = innerLimit * (outerWeight < innerWeight ? outerWeight / innerWeight : 1);
+        innerBits = Double.doubleToRawLongBits(Math.clamp(rowLimit, 0, outerLimit));
+        outerBits = Double.doubleToRawLongBits(outerLimit);
+        double toAntimeridian = 180 - Math.abs(lon);
+        wraps = outerWeight * toAntimeridian * toAntimeridian <= 2 * outerLimit;
     }
 
     @Override
@@ -66,19 +77,32 @@ final class CircleSieve extends Sieve {
     @Override
     long select(Block block, long candidates) {
         byte[] data = block.data;
-        int headers = block.headerAt(0);
-        long pastInner = 0;
-        long pastOuter = 0;
+        Packs.Field lats = block.lats();
+        Packs.Field lons = block.lons();
+        int step = block.headerBytes();
+        int header = block.headerAt(block.size);
+        // Each read of the array would have the compiler read these fields again.
+        double centreLat = lat;
+        double centreLon = lon;
+        double weight = outerWeight;
+        long inner = innerBits;
+        long band = outerBits - inner;
+        boolean wrap = wraps;
+        long inside = 0;
+        long doubtful = 0;
         for (int row = block.size - 1; row >= 0; row--) {
-            double y = Rows.lat(data, headers + Rows.HEADER_BYTES * row) - lat;
-            double x = Degrees.apart(Rows.lon(data, headers + Rows.HEADER_BYTES * row), lon);
-            y *= y;
-            x *= x;
-            // Sign bits in place of branches, which the rim would make unpredictable.
-            pastInner = pastInner << 1 | Double.doubleToRawLongBits(innerLimit - y - innerWeight * x) >>> 63;
-            pastOuter = pastOuter << 1 | Double.doubleToRawLongBits(outerLimit - y - outerWeight * x) >>> 63;
+            header -= step;
+            double y = lats.degrees(data, header) - centreLat;
+            double x = lons.degrees(data, header) - centreLon;
+            x = wrap ? Degrees.apart(x, 0) : x;
+            // Squares rise with their bits. A sign takes the place of a branch, which the rim would make unpredictable.
+            long past = Double.doubleToRawLongBits(y * y + weight * x * x) - inner;
+            inside = inside << 1 | past >>> 63;
+            if (Long.compareUnsigned(past, band) <= 0) {
+                doubtful |= 1L << row;
+            }
         }
-        return (candidates & ~pastInner) | settle(block, candidates & pastInner & ~pastOuter);
+        return (candidates & inside) | settle(block, candidates & doubtful);
     }
 
     private double latToMiddle(double[] boxes, int slot) {

@@ -1,5 +1,7 @@
 package dev.meander.index;
 
+import dev.meander.protocol.ItemName;
+
 /** Adds rows to a search's hits unless their name is there already. */
 final class DistinctHits {
     private final Hits hits;
@@ -8,6 +10,7 @@ final class DistinctHits {
      */
     private final long[] table;
 
+    private final byte[] scratch = new byte[ItemName.MAX_ID_BYTES];
     private int size;
 
     DistinctHits(Hits hits, int limit) {
@@ -20,7 +23,7 @@ final class DistinctHits {
     }
 
     void add(Layer layer, Block block, int row) {
-        long hash = block.idHash(row) + layer.name.hashCode();
+        long hash = block.idHash(row, scratch) + layer.name.hashCode();
         int slot = (int) hash & (table.length - 1);
         for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
             int hit = (int) table[slot] / Block.MAX_ROWS - 1;
@@ -31,8 +34,7 @@ final class DistinctHits {
                 return;
             }
         }
-        hits.add(layer, block, 1L << row);
-        table[slot] = (hash >>> 32 << 32) | (hits.size * (long) Block.MAX_ROWS + row);
+        table[slot] = (hash >>> 32 << 32) | ((hits.addRow(layer, block, row) + 1L) * Block.MAX_ROWS + row);
         size++;
     }
 }

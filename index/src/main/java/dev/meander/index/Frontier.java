@@ -3,7 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
-import dev.meander.protocol.Rows;
+import dev.meander.protocol.Packs;
 import java.util.Arrays;
 import java.util.Queue;
 
@@ -112,7 +112,7 @@ final class Frontier {
             Opened opened = openedAt(duePlaces[i]);
             Block block = (Block) opened.node;
             int row = duePlaces[i] - opened.place;
-            sum += block.data[block.idAt(row)];
+            sum += block.data[block.tailAt(row + 1) - 1];
         }
         Prefetch.keep(sum);
     }
@@ -133,7 +133,7 @@ final class Frontier {
             // Siblings that are no farther off than a part of this child's height are likely to be wanted next.
             double height = (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) * METERS_PER_DEGREE;
             Prefetch.children(
-                    branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), false);
+                    branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), 0, false);
             opened.prefetched = true;
         }
         switch (branch.children[slot]) {
@@ -167,13 +167,15 @@ final class Frontier {
         double lonReach = Math.max(Boxes.east(boxes, slot) - circle.lon(), circle.lon() - Boxes.west(boxes, slot));
         double latWeight = weight(latReach);
         double lonWeight = weight(lonReach) * cosLat * Degrees.cos(Math.max(north, -south));
-        byte[] data = block.data;
+        Packs.Field lats = block.lats();
+        Packs.Field lons = block.lons();
         int headers = block.headerAt(0);
-        long heads = (~block.repeats | 1L << opened.from) & Block.range(opened.from, opened.to);
+        int step = block.headerBytes();
+        long heads = (~block.repeats | 1L << opened.from) & RowSets.range(opened.from, opened.to);
         for (; heads != 0; heads &= heads - 1) {
             int row = Long.numberOfTrailingZeros(heads);
-            double y = Rows.lat(data, headers + Rows.HEADER_BYTES * row) - circle.lat();
-            double x = Degrees.apart(Rows.lon(data, headers + Rows.HEADER_BYTES * row), circle.lon());
+            double y = lats.degrees(block.data, headers + step * row) - circle.lat();
+            double x = Degrees.apart(lons.degrees(block.data, headers + step * row), circle.lon());
             float meters = (float) Math.sqrt((float) (latWeight * y * y + lonWeight * x * x));
             bounds.set(opened.place + row, meters * ROUND_DOWN - ROUNDING_METERS);
         }

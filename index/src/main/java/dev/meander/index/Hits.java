@@ -1,7 +1,6 @@
 package dev.meander.index;
 
 import dev.meander.geo.Key;
-import dev.meander.protocol.Rows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hits {
     private static final int FIRST_CAPACITY = 24;
+    /** About as many blocks as lie on the rim of the largest nearest search. */
+    private static final int RECENT = 64;
 
     int size;
     Layer[] layers = new Layer[FIRST_CAPACITY];
@@ -29,16 +30,17 @@ final class Hits {
         return withValues;
     }
 
+    /** The most that they take in a reply. */
     long bytes() {
         return bytes;
     }
 
     void add(Layer layer, Block block, long chosen) {
-        bytes += bytes(block, chosen);
-        if (size > 0 && blocks[size - 1] == block && Long.compareUnsigned(rows[size - 1], chosen & -chosen) < 0) {
-            rows[size - 1] |= chosen;
+        if (size > 0 && blocks[size - 1] == block) {
+            choose(size - 1, rows[size - 1] | chosen);
             return;
         }
+        bytes += bytes(block, chosen);
         if (size == rows.length) {
             layers = Arrays.copyOf(layers, 2 * size);
             blocks = Arrays.copyOf(blocks, 2 * size);
@@ -47,6 +49,18 @@ final class Hits {
         layers[size] = layer;
         blocks[size] = block;
         rows[size++] = chosen;
+    }
+
+    /** Adds one row, to its block's hit if that is recent, and returns the number of the hit. */
+    int addRow(Layer layer, Block block, int row) {
+        for (int i = size - 1; i >= Math.max(0, size - RECENT); i--) {
+            if (blocks[i] == block) {
+                choose(i, rows[i] | 1L << row);
+                return i;
+            }
+        }
+        add(layer, block, 1L << row);
+        return size - 1;
     }
 
     void dropValues() {
@@ -63,8 +77,7 @@ final class Hits {
         for (int i = size - 1; i >= 0; i--) {
             if (layers[i] != before) {
                 int kept = blocks[i].rank(stop);
-                bytes -= bytes(blocks[i], rows[i] & ~Block.first(kept));
-                rows[i] &= Block.first(kept);
+                choose(i, rows[i] & RowSets.first(kept));
                 // The layer's earlier blocks can be left alone, and their keys out of the cache.
                 before = kept > 0 ? layers[i] : null;
             }
@@ -87,14 +100,17 @@ final class Hits {
             boolean lowest = kept == 0;
             for (int i = 0; i < size; i++) {
                 if (undecided[i] != 0) {
-                    upToPivot += bytes(blocks[i], undecided[i] & upTo(blocks[i], pivot));
-                    lowest = lowest && (undecided[i] & Block.first(blocks[i].rank(pivot))) == 0;
+                    // Rows share their pack's packing, which must count once: too high a sum would drop earlier parts.
+                    long taken = rows[i] & (Long.lowestOneBit(undecided[i]) - 1);
+                    upToPivot +=
+                            bytes(blocks[i], taken | (undecided[i] & upTo(blocks[i], pivot))) - bytes(blocks[i], taken);
+                    lowest = lowest && (undecided[i] & RowSets.first(blocks[i].rank(pivot))) == 0;
                 }
             }
             boolean fits = upToPivot <= room || lowest;
             for (int i = 0; i < size; i++) {
                 if (undecided[i] != 0) {
-                    undecided[i] &= fits ? ~upTo(blocks[i], pivot) : Block.first(blocks[i].rank(pivot));
+                    undecided[i] &= fits ? ~upTo(blocks[i], pivot) : RowSets.first(blocks[i].rank(pivot));
                 }
             }
             kept = fits ? upToPivot : kept;
@@ -106,12 +122,13 @@ final class Hits {
         return stop;
     }
 
-    /** The size of these rows in a reply. */
-    int bytes(Block block, long chosen) {
-        int lengths = block.lengths(chosen);
-        return Rows.HEADER_BYTES * Long.bitCount(chosen)
-                + Block.idBytes(lengths)
-                + (withValues ? Block.valueBytes(lengths) : 0);
+    private int bytes(Block block, long chosen) {
+        return block.packBytes(chosen, withValues);
+    }
+
+    private void choose(int hit, long chosen) {
+        bytes += bytes(blocks[hit], chosen) - bytes(blocks[hit], rows[hit]);
+        rows[hit] = chosen;
     }
 
     private static long upTo(Block block, Key key) {
@@ -119,7 +136,7 @@ final class Hits {
         while (count < block.size && block.cell(count) == key.cell() && block.hash(count) == key.hash()) {
             count++;
         }
-        return Block.first(count);
+        return RowSets.first(count);
     }
 
     private @Nullable Key middle(long[] undecided) {

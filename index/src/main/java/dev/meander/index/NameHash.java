@@ -5,13 +5,13 @@ import java.util.Arrays;
 
 /** The hash in an item's key, for the ids of one layer. */
 interface NameHash {
-    long of(byte[] ids, int from, int to);
+    long of(Block block, int row);
 
     static NameHash forLayerOf(ItemName sample) {
         byte[] layer = Arrays.copyOf(sample.bytes(), sample.idOffset());
-        return (ids, from, to) -> {
-            byte[] name = Arrays.copyOf(layer, layer.length + to - from);
-            System.arraycopy(ids, from, name, layer.length, to - from);
+        return (block, row) -> {
+            byte[] name = Arrays.copyOf(layer, layer.length + block.idBytes(row));
+            block.copyId(row, name, layer.length);
             return new ItemName(name).hash();
         };
     }

@@ -1,11 +1,14 @@
 package dev.meander.index;
 
+import dev.meander.protocol.ItemName;
 import java.util.function.LongPredicate;
 
 /** Finds out whether two trees of one layer may hold the same name, by the hashes of their ids. */
 final class Overlap {
     /** Open addressing. The sign bit marks a slot as taken. */
     private final long[] slots;
+
+    private final byte[] scratch = new byte[ItemName.MAX_ID_BYTES];
 
     private Overlap(long rows) {
         slots = new long[4 * Integer.highestOneBit(Math.toIntExact(rows + 1))];
@@ -16,11 +19,11 @@ final class Overlap {
             return between(other, one);
         }
         Overlap set = new Overlap(one.count());
-        anyHash(one, hash -> {
+        set.anyHash(one, hash -> {
             set.slots[set.slotOf(hash)] = hash | Long.MIN_VALUE;
             return false;
         });
-        return anyHash(other, hash -> set.slots[set.slotOf(hash)] != 0);
+        return set.anyHash(other, hash -> set.slots[set.slotOf(hash)] != 0);
     }
 
     private int slotOf(long hash) {
@@ -31,11 +34,11 @@ final class Overlap {
         return slot;
     }
 
-    private static boolean anyHash(Node node, LongPredicate test) {
+    private boolean anyHash(Node node, LongPredicate test) {
         for (int i = 0; i < node.size; i++) {
             boolean found = switch (node) {
                 case Branch branch -> anyHash(branch.children[i], test);
-                case Block block -> test.test(block.idHash(i));
+                case Block block -> test.test(block.idHash(i, scratch));
             };
             if (found) {
                 return true;

@@ -34,25 +34,32 @@ final class Prefetch {
         return sum;
     }
 
-    /** What a search reads of these children: first the objects, then the heads of their arrays, then the rest. */
-    static void children(Branch branch, long slots, boolean withIds) {
+    /**
+     * What a search reads of these children: first the objects, then the heads of their arrays, then the rest.
+     *
+     * @param unread children of which, if they are blocks, only the objects are wanted
+     */
+    static void children(Branch branch, long slots, long unread, boolean withIds) {
         int sum = 0;
-        for (long rest = slots; rest != 0; rest &= rest - 1) {
-            sum += branch.children[Long.numberOfTrailingZeros(rest)].size;
-        }
+        long read = slots;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            sum += child.size;
+            read &= child instanceof Block ? ~unread : -1L;
+        }
+        for (long rest = read; rest != 0; rest &= rest - 1) {
+            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
-                    ? block.data.length + block.data[block.headerAt(0)]
+                    ? block.data.length + block.data[block.packingAt()]
                     : ((Branch) child).boxes.length + ((Branch) child).children.length;
         }
-        for (long rest = slots; rest != 0; rest &= rest - 1) {
+        for (long rest = read; rest != 0; rest &= rest - 1) {
             Node child = branch.children[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
                     ? lines(
                             block.data,
-                            block.headerAt(0),
-                            withIds ? block.idAt(block.size) : block.headerAt(block.size))
+                            block.offsetAt(0),
+                            withIds ? block.tailAt(block.size) : block.headerAt(block.size))
                     : lines(((Branch) child).boxes, Boxes.WIDTH * child.size);
         }
         keep(sum);

@@ -1,99 +1,138 @@
 package dev.meander.index;
 
+import static dev.meander.index.RowSets.laterRuns;
+import static dev.meander.index.RowSets.runEnd;
+import static dev.meander.index.RowSets.runStart;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.UnsafeByteOperations;
-import dev.meander.protocol.Rows;
+import dev.meander.protocol.Packs;
 import dev.meander.wire.LayerRows;
 import dev.meander.wire.QueryReply;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 
-/** Copies chosen rows into a reply, layer by layer, through one buffer that the next reply overwrites. */
+/** Copies chosen rows into a reply, a pack for each block, through one buffer that the next reply overwrites. */
 final class RowWriter {
     private static final int KEPT_BYTES = 2 << 20;
     private static final int PREFETCHED_BYTES = 256;
-
-    private static final class Section {
-        int count;
-        int idBytes;
-        int valueBytes;
-        // Where the next row goes.
-        int headersTo;
-        int idsTo;
-        int valuesTo;
-    }
+    /** Blocks fetched at once, ahead of their copy. They fit the first cache. */
+    private static final int WINDOW = 16;
 
     private byte[] buffer = new byte[64 << 10];
+    // The hits that were fetched last.
+    private int fetchedFrom;
+    private int fetchedTo;
 
     void write(Hits hits, QueryReply.Builder reply) {
-        int total = Math.toIntExact(hits.bytes());
-        if (total > buffer.length || (buffer.length > KEPT_BYTES && total <= KEPT_BYTES / 2)) {
-            buffer = new byte[total + total / 4];
+        int most = Math.toIntExact(hits.bytes());
+        if (most > buffer.length || (buffer.length > KEPT_BYTES && most <= KEPT_BYTES / 2)) {
+            buffer = new byte[most + most / 4];
         }
-        if (hits.withValues()) {
-            prefetchValues(hits);
-        }
-        Section[] sectionOfHit = new Section[hits.size];
-        Map<String, Section> sections = measure(hits, sectionOfHit);
-        int offset = 0;
-        for (Map.Entry<String, Section> entry : sections.entrySet()) {
-            Section section = entry.getValue();
-            section.headersTo = offset;
-            section.idsTo = offset + Rows.HEADER_BYTES * section.count;
-            section.valuesTo = hits.withValues() ? section.idsTo + section.idBytes : -1;
-            int bytes = Rows.HEADER_BYTES * section.count + section.idBytes + section.valueBytes;
-            if (section.count > 0) {
-                reply.addLayers(LayerRows.newBuilder()
-                        .setLayer(entry.getKey())
-                        .setCount(section.count)
-                        .setValueBytes(section.valueBytes)
-                        .setRows(UnsafeByteOperations.unsafeWrap(buffer, offset, bytes)));
+        // Hits come in stretches of one layer of one range. Each leads to the next with the same name, or to the end.
+        Map<String, Integer> firsts = new HashMap<>(4);
+        int[] nexts = new int[hits.size];
+        for (int i = hits.size - 1; i >= 0; i--) {
+            if (i == 0 || hits.layers[i] != hits.layers[i - 1]) {
+                nexts[i] = requireNonNullElse(firsts.put(hits.layers[i].name, i), hits.size);
             }
-            offset += bytes;
         }
-        for (int i = 0; i < hits.size; i++) {
-            copyRuns(hits.blocks[i], hits.rows[i], sectionOfHit[i]);
+        int at = 0;
+        fetchedTo = 0;
+        for (Map.Entry<String, Integer> layer : firsts.entrySet()) {
+            int start = at;
+            for (int first = layer.getValue(); first < hits.size; first = nexts[first]) {
+                at = writeStretch(hits, first, at);
+            }
+            if (at > start) {
+                reply.addLayers(LayerRows.newBuilder()
+                        .setLayer(layer.getKey())
+                        .setPacks(UnsafeByteOperations.unsafeWrap(buffer, start, at - start)));
+            }
         }
     }
 
-    /** The start of each run of values. Once a copy is under way the processor fetches ahead by itself. */
-    private static void prefetchValues(Hits hits) {
+    /** Returns where its packs end. */
+    private int writeStretch(Hits hits, int first, int start) {
+        int at = start;
+        for (int i = first; i < hits.size && hits.layers[i] == hits.layers[first]; i++) {
+            if (i < fetchedFrom || i >= fetchedTo) {
+                fetchedFrom = i;
+                fetchedTo = Math.min(hits.size, i + WINDOW);
+                prefetch(hits, fetchedFrom, fetchedTo);
+            }
+            if (hits.rows[i] != 0) {
+                at = writePack(hits.blocks[i], hits.rows[i], hits.withValues(), at);
+            }
+        }
+        return at;
+    }
+
+    private int writePack(Block block, long rows, boolean withValues, int pack) {
+        byte[] data = block.data;
+        int count = Long.bitCount(rows);
+        int headersTo = pack + Packs.SIZES_BYTES + block.headerAt(0) - block.packingAt();
+        int tailsStart = headersTo + block.headerBytes() * count;
+        int tailsTo = tailsStart;
+        if (count == block.size) {
+            tailsTo = copy(data, block.packingAt(), data.length, pack + Packs.SIZES_BYTES);
+        } else {
+            copy(data, block.packingAt(), block.headerAt(0), pack + Packs.SIZES_BYTES);
+            for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
+                headersTo = copy(data, block.headerAt(runStart(rest)), block.headerAt(runEnd(rest)), headersTo);
+                tailsTo = copy(data, block.tailAt(runStart(rest)), block.tailAt(runEnd(rest)), tailsTo);
+            }
+        }
+        int valuesStart = tailsTo + Packs.LENGTH_BYTES * count;
+        int valueBytes = withValues ? writeValues(block, rows, tailsTo, valuesStart) - valuesStart : 0;
+        Packs.putSizes(buffer, pack, count, tailsTo - tailsStart, valueBytes);
+        return valueBytes == 0 ? tailsTo : valuesStart + valueBytes;
+    }
+
+    /** Returns where the values end. */
+    private int writeValues(Block block, long rows, int lengthsStart, int valuesStart) {
+        int lengthTo = lengthsStart;
+        int valuesTo = valuesStart;
+        for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
+            int from = Block.valueBytes(block.offset(runStart(rest)));
+            int to = from;
+            for (int row = runStart(rest); row < runEnd(rest); row++, lengthTo += Packs.LENGTH_BYTES) {
+                int next = Block.valueBytes(block.offset(row + 1));
+                Packs.putLength(buffer, lengthTo, next - to);
+                to = next;
+            }
+            valuesTo = copy(block.data, from, to, valuesTo);
+        }
+        return valuesTo;
+    }
+
+    private int copy(byte[] data, int from, int to, int at) {
+        System.arraycopy(data, from, buffer, at, to - from);
+        return at + to - from;
+    }
+
+    /** What the search has not read: whole blocks, and the start of each run of values. */
+    private static void prefetch(Hits hits, int first, int end) {
         int sum = 0;
-        for (int i = 0; i < hits.size; i++) {
+        for (int i = first; i < end; i++) {
             Block block = hits.blocks[i];
-            for (long edges = hits.rows[i] ^ hits.rows[i] << 1; edges != 0; edges &= edges - 1) {
-                int from = Block.valueBytes(block.offset(Long.numberOfTrailingZeros(edges)));
-                edges &= edges - 1;
-                int to = Block.valueBytes(block.offset(Long.numberOfTrailingZeros(edges)));
+            sum += hits.rows[i] == 0 ? 0 : block.data[block.packingAt()];
+        }
+        for (int i = first; i < end; i++) {
+            Block block = hits.blocks[i];
+            if (Long.bitCount(hits.rows[i]) == block.size) {
+                int from = hits.withValues() ? block.offsetAt(0) : block.packingAt();
+                sum += Prefetch.lines(block.data, from, block.tailAt(block.size));
+            }
+        }
+        for (int i = first; i < end && hits.withValues(); i++) {
+            Block block = hits.blocks[i];
+            for (long rest = hits.rows[i]; rest != 0; rest = laterRuns(rest)) {
+                int from = Block.valueBytes(block.offset(runStart(rest)));
+                int to = Block.valueBytes(block.offset(runEnd(rest)));
                 sum += Prefetch.lines(block.data, from, Math.min(to, from + PREFETCHED_BYTES));
             }
         }
         Prefetch.keep(sum);
-    }
-
-    private static Map<String, Section> measure(Hits hits, Section[] sectionOfHit) {
-        Map<String, Section> sections = new LinkedHashMap<>(4);
-        for (int i = 0; i < hits.size; i++) {
-            Section section = i > 0 && hits.layers[i] == hits.layers[i - 1]
-                    ? sectionOfHit[i - 1]
-                    : sections.computeIfAbsent(hits.layers[i].name, _ -> new Section());
-            int lengths = hits.blocks[i].lengths(hits.rows[i]);
-            section.count += Long.bitCount(hits.rows[i]);
-            section.idBytes += Block.idBytes(lengths);
-            section.valueBytes += hits.withValues() ? Block.valueBytes(lengths) : 0;
-            sectionOfHit[i] = section;
-        }
-        return sections;
-    }
-
-    private void copyRuns(Block block, long chosen, Section section) {
-        for (long edges = chosen ^ chosen << 1; edges != 0; edges &= edges - 1) {
-            int from = Long.numberOfTrailingZeros(edges);
-            edges &= edges - 1;
-            int to = Long.numberOfTrailingZeros(edges);
-            int lengths = block.copyTo(from, to, buffer, section.headersTo, section.idsTo, section.valuesTo);
-            section.headersTo += Rows.HEADER_BYTES * (to - from);
-            section.idsTo += Block.idBytes(lengths);
-            section.valuesTo += Block.valueBytes(lengths);
-        }
     }
 }

@@ -33,7 +33,7 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve {
         long inside = 0;
         for (long rest = doubtful; rest != 0; ) {
             int row = Long.numberOfTrailingZeros(rest);
-            long pile = rest & Block.first(block.pileEnd(row));
+            long pile = rest & RowSets.first(block.pileEnd(row));
             if (area.contains(block.lat(row), block.lon(row))) {
                 inside |= pile;
             }

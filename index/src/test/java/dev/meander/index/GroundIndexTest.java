@@ -66,7 +66,7 @@ class GroundIndexTest {
         Ranges ranges = new Ranges();
         items.forEach(ranges::put);
         GroundIndex index = ranges.at(Key.FIRST);
-        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(46);
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(30);
         index.quantiles(10).forEach(ranges::split);
         assertThat(ranges.byStart.values())
                 .hasSize(10)
@@ -87,7 +87,7 @@ class GroundIndexTest {
         // A new array at every other write would be 3,000 bytes a write.
         assertThat((threads.getCurrentThreadAllocatedBytes() - before) / items.size())
                 .isLessThan(1200);
-        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(45);
+        assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(30);
     }
 
     @Test
@@ -114,7 +114,8 @@ class GroundIndexTest {
 
     @Test
     void namesThatShareAHashStayApart() {
-        Layer layer = new Layer("l", GroundIndexTest::collidingHash);
+        byte[] id = new byte[ItemName.MAX_ID_BYTES];
+        Layer layer = new Layer("l", (block, row) -> collidingHash(id, 0, block.copyId(row, id, 0)));
         List<Item> items = IntStream.range(0, 3000)
                 .mapToObj(i -> Item.of("l", "id" + i, 1, 2, i, 5))
                 .toList();

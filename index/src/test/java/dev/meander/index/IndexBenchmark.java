@@ -190,19 +190,19 @@ final class IndexBenchmark {
         return search(QueryRequest.newBuilder().addAllLayers(List.of(layers)).setLimit(limit));
     }
 
-    /** Reads every page. */
+    /** Reads every page, and returns the bytes of their packs. */
     private Measured search(QueryRequest.Builder wanted) {
         QueryRequest request = wanted.build();
         return circle -> {
-            long rows = 0;
+            long bytes = 0;
             for (Ground rest = ground; ; ) {
                 QueryReply.Builder reply = QueryReply.newBuilder();
                 searcher.search(request, circle, rest, reply);
                 for (LayerRows found : reply.getLayersList()) {
-                    rows += found.getCount();
+                    bytes += found.getPacks().size();
                 }
                 if (!reply.getPageFull()) {
-                    return rows;
+                    return bytes;
                 }
                 Key stop = Wire.span(reply.getAnsweredList().getLast()).end();
                 rest = ranges.ground(List.of(new Span(stop, Key.FIRST_HOME)));
@@ -253,7 +253,7 @@ final class IndexBenchmark {
         }
         Arrays.sort(micros, 7, 16);
         System.out.printf(
-                "%-36s %9.2f us (best %.2f) %9.1f results %7d bytes of garbage%n",
+                "%-36s %9.2f us (best %.2f) %9.1f returned %7d bytes of garbage%n",
                 name, micros[11], micros[7], (double) results / calls, allocated / calls);
     }
 

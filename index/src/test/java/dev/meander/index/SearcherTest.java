@@ -1,6 +1,5 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
@@ -17,7 +17,7 @@ import dev.meander.geo.Position;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Rows;
+import dev.meander.protocol.Packs;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LayerRows;
 import dev.meander.wire.QueryReply;
@@ -28,7 +28,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -154,7 +153,9 @@ class SearcherTest {
                             .filter(item -> answered.contains(item.key()))
                             .toList(),
                     page.stream().sorted(Comparator.comparing(Item::key)).toList());
-            int bytes = page.stream().mapToInt(item -> item.row().length).sum();
+            int bytes = reply.getLayersList().stream()
+                    .mapToInt(layer -> layer.getPacks().size())
+                    .sum();
             assertTrue(page.size() <= 1 || bytes <= (pageBytes == 0 ? Searcher.DEFAULT_PAGE_BYTES : pageBytes));
             more = reply.getPageFull();
             assertFalse(more && answered.isEmpty());
@@ -176,11 +177,10 @@ class SearcherTest {
                 .toList();
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(request, circle, world.ranges.ground(asked), reply);
+        Comparator<Item> byKey = Comparator.comparing(Item::key);
         assertEquals(
-                expected.stream()
-                        .collect(Collectors.groupingBy(item -> item.name().layer())),
-                items(reply).stream()
-                        .collect(Collectors.groupingBy(item -> item.name().layer())));
+                expected.stream().sorted(byKey).toList(),
+                items(reply).stream().sorted(byKey).toList());
         Item last = expected.size() == limit ? expected.getLast() : null;
         assertEquals(last == null ? circle.radiusMeters() : circle.distanceMeters(last.lat(), last.lon()), radius);
         SpanSet left = new SpanSet(asked);
@@ -244,27 +244,47 @@ class SearcherTest {
         List<Item> items = new ArrayList<>();
         assertThat(reply.getLayersList()).extracting(LayerRows::getLayer).doesNotHaveDuplicates();
         for (LayerRows layer : reply.getLayersList()) {
-            byte[] rows = layer.getRows().toByteArray();
-            int idAt = Rows.HEADER_BYTES * layer.getCount();
-            int valueAt = rows.length - layer.getValueBytes();
-            for (int at = 0; at < Rows.HEADER_BYTES * layer.getCount(); at += Rows.HEADER_BYTES) {
-                Item item = Item.of(
-                        layer.getLayer(),
-                        new String(rows, idAt, Rows.idBytes(rows, at), UTF_8),
-                        Rows.lat(rows, at),
-                        Rows.lon(rows, at),
-                        Rows.version(rows, at),
-                        Rows.valueBytes(rows, at));
-                byte[] value = new byte[item.valueBytes()];
-                Arrays.fill(value, (byte) item.version());
-                assertArrayEquals(value, Arrays.copyOfRange(rows, valueAt, valueAt + value.length));
-                items.add(item);
-                idAt += Rows.idBytes(rows, at);
-                valueAt += value.length;
+            byte[] packs = layer.getPacks().toByteArray();
+            int at = 0;
+            while (at < packs.length) {
+                at = unpack(layer.getLayer(), packs, at, items);
             }
-            assertEquals(rows.length - layer.getValueBytes(), idAt);
-            assertEquals(rows.length, valueAt);
+            assertEquals(packs.length, at);
         }
         return items;
+    }
+
+    /** Returns the end of the pack. */
+    private static int unpack(String layer, byte[] packs, int pack, List<Item> items) {
+        int count = Packs.rows(packs, pack);
+        int packing = pack + Packs.SIZES_BYTES;
+        int prefixBytes = Packs.prefixBytes(packs, packing);
+        int header = packing + Packs.PACKING_BYTES + prefixBytes;
+        int tailAt = header + count * Packs.headerBytes(packs, packing);
+        int lengthsAt = tailAt + Packs.tailBytes(packs, pack);
+        boolean hasValues = Packs.valueBytes(packs, pack) > 0;
+        int valuesAt = lengthsAt + (hasValues ? Packs.LENGTH_BYTES * count : 0);
+        int valueAt = valuesAt;
+        for (int row = 0; row < count; row++, header += Packs.headerBytes(packs, packing)) {
+            int tailBytes = (int) Packs.idLengths(packs, packing).of(packs, header) - prefixBytes;
+            ByteString id = ByteString.copyFrom(packs, packing + Packs.PACKING_BYTES, prefixBytes)
+                    .concat(ByteString.copyFrom(packs, tailAt, tailBytes));
+            Item item = Item.of(
+                    layer,
+                    id.toStringUtf8(),
+                    Packs.lats(packs, packing).degrees(packs, header),
+                    Packs.lons(packs, packing).degrees(packs, header),
+                    Packs.versions(packs, packing).of(packs, header),
+                    hasValues ? Packs.length(packs, lengthsAt + Packs.LENGTH_BYTES * row) : 0);
+            byte[] value = new byte[item.valueBytes()];
+            Arrays.fill(value, (byte) item.version());
+            assertArrayEquals(value, Arrays.copyOfRange(packs, valueAt, valueAt + value.length));
+            items.add(item);
+            tailAt += tailBytes;
+            valueAt += value.length;
+        }
+        assertEquals(lengthsAt, tailAt);
+        assertEquals(valuesAt + Packs.valueBytes(packs, pack), valueAt);
+        return valueAt;
     }
 }

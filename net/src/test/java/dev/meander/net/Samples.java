@@ -15,7 +15,7 @@ final class Samples {
     static Message rows(long call, int bytes) {
         byte[] rows = new byte[bytes];
         new Random(call).nextBytes(rows);
-        LayerRows.Builder layer = LayerRows.newBuilder().setLayer("bikes").setRows(ByteString.copyFrom(rows));
+        LayerRows.Builder layer = LayerRows.newBuilder().setLayer("bikes").setPacks(ByteString.copyFrom(rows));
         return Message.newBuilder()
                 .setCall(call)
                 .setQueryReply(QueryReply.newBuilder().addLayers(layer))

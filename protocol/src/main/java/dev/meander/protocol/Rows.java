@@ -1,33 +1,38 @@
 package dev.meander.protocol;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The layout of an item. Its header is, little-endian: latitude (8 bytes), longitude (8), version (8), lengths (4: the
- * id's in the low 10 bits, the value's above). A stored row is the header, the id and the value. A reply has all its
- * headers, then all its ids, then all its values, as a server's memory does, so that answering is copying.
+ * The layout of a stored item: a header, the id and the value. The header is, little-endian: latitude (8 bytes),
+ * longitude (8), version (8), lengths (4: the id's in the low 10 bits, the value's above).
  */
 public final class Rows {
     public static final int HEADER_BYTES = 28;
-    public static final int LENGTHS_AT = 24;
 
+    private static final int LENGTHS_AT = 24;
     private static final int ID_BITS = 10;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Rows() {}
 
+    public static byte[] of(ItemName name, double lat, double lon, long version, ByteString value) {
+        int idBytes = name.bytes().length - name.idOffset();
+        byte[] row = new byte[HEADER_BYTES + idBytes + value.size()];
+        putHeader(row, 0, lat, lon, version, idBytes, value.size());
+        System.arraycopy(name.bytes(), name.idOffset(), row, HEADER_BYTES, idBytes);
+        value.copyTo(row, HEADER_BYTES + idBytes);
+        return row;
+    }
+
     public static void putHeader(
             byte[] rows, int at, double lat, double lon, long version, int idBytes, int valueBytes) {
         LONG.set(rows, at, Double.doubleToRawLongBits(lat));
         LONG.set(rows, at + 8, Double.doubleToRawLongBits(lon));
         LONG.set(rows, at + 16, version);
-        putLengths(rows, at, idBytes, valueBytes);
-    }
-
-    public static void putLengths(byte[] rows, int at, int idBytes, int valueBytes) {
         INT.set(rows, at + LENGTHS_AT, valueBytes << ID_BITS | idBytes);
     }
 

@@ -27,18 +27,6 @@ public final class GroundRows {
     }
 
     static byte[] of(ItemName name, Change change) {
-        int idBytes = name.bytes().length - name.idOffset();
-        byte[] row = new byte[Rows.HEADER_BYTES + idBytes + change.getValue().size()];
-        Rows.putHeader(
-                row,
-                0,
-                change.getLat(),
-                change.getLon(),
-                change.getVersion(),
-                idBytes,
-                change.getValue().size());
-        System.arraycopy(name.bytes(), name.idOffset(), row, Rows.HEADER_BYTES, idBytes);
-        change.getValue().copyTo(row, Rows.HEADER_BYTES + idBytes);
-        return row;
+        return Rows.of(name, change.getLat(), change.getLon(), change.getVersion(), change.getValue());
     }
 }

@@ -161,7 +161,7 @@ public final class QueryService {
         double micros =
                 REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, (services.loop().nanos() - beganNanos) / 1e3);
         for (int i = 0; i < reply.getLayersCount(); i++) {
-            micros += reply.getLayers(i).getRows().size() * MICROS_PER_BYTE;
+            micros += reply.getLayers(i).getPacks().size() * MICROS_PER_BYTE;
         }
         return micros;
     }

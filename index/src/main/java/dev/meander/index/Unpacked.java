@@ -1,0 +1,44 @@
+package dev.meander.index;
+
+import dev.meander.protocol.Packer;
+import dev.meander.protocol.Rows;
+
+/** Rows on their way from one packing to another: their cells, and their stored form without the values. */
+final class Unpacked {
+    final long[] cells;
+    final byte[] rows;
+    int size;
+
+    private int end;
+
+    Unpacked(int count, int idBytes) {
+        cells = new long[count];
+        rows = new byte[Rows.HEADER_BYTES * count + idBytes];
+    }
+
+    Unpacked add(Block block, int from, int to) {
+        for (int row = from; row < to; row++) {
+            cells[size++] = block.cell(row);
+            end = block.copyWithoutValue(row, rows, end);
+        }
+        return this;
+    }
+
+    /** Where the row after the one at {@code at} starts. */
+    int after(int at) {
+        return at + Rows.HEADER_BYTES + Rows.idBytes(rows, at);
+    }
+
+    int idBytes() {
+        return end - Rows.HEADER_BYTES * size;
+    }
+
+    /** There must be a row. */
+    Packer packer() {
+        Packer packer = new Packer(rows, 0);
+        for (int at = after(0); at < end; at = after(at)) {
+            packer.include(rows, at);
+        }
+        return packer;
+    }
+}

@@ -1,0 +1,189 @@
+package dev.meander.protocol;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The layout of neighbouring items in a reply, and in a server's memory, so that answering is copying. A <em>pack</em>
+ * is, little-endian:
+ *
+ * <pre>
+ * sizes     8 bytes: the rows (1), all their tails (2), all their values (5)
+ * packing   the bases of latitude (8), longitude (8), version (8) and id length (2); the prefix's length (2);
+ *           where each of those four fields ends in a header (1 each); the prefix, with which every id begins
+ * headers   for each row, what its four fields add to their bases, in 0 to 8 bytes each
+ * tails     for each row, the rest of its id
+ * lengths   for each row, that of its value (4); absent if all values are empty
+ * values
+ * </pre>
+ *
+ * A position's field is the bits of its double, so nothing is rounded. {@link Packer} chooses a packing.
+ */
+public final class Packs {
+    public static final int MAX_ROWS = 64;
+    public static final int SIZES_BYTES = 8;
+    /** Of a packing without its prefix. */
+    public static final int PACKING_BYTES = 32;
+
+    public static final int MAX_HEADER_BYTES = 26;
+    public static final int LENGTH_BYTES = 4;
+
+    // The fields, of which the first three are in the order of a stored row.
+    private static final int LAT = 0;
+    private static final int LON = 1;
+    private static final int VERSION = 2;
+    static final int ID_LENGTH = 3;
+    static final int FIELDS = 4;
+
+    private static final int PREFIX_LENGTH_AT = 26;
+    private static final int ENDS_AT = 28;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** Reads one field of the headers of one packing. */
+    public record Field(long base, int end, int width) {
+        public long of(byte[] bytes, int header) {
+            // The word that ends with the field, since a packing always lies before it and nothing need lie after.
+            long word = (long) LONG.get(bytes, header + end - Long.BYTES);
+            // In two halves, because a shift by 64 would shift nothing.
+            int half = 32 - 4 * width;
+            return base + (word >>> half >>> half);
+        }
+
+        public double degrees(byte[] bytes, int header) {
+            return Double.longBitsToDouble(of(bytes, header));
+        }
+    }
+
+    private Packs() {}
+
+    public static void putSizes(byte[] bytes, int pack, int rows, int tailBytes, int valueBytes) {
+        LONG.set(bytes, pack, ((long) valueBytes << 24) | ((long) tailBytes << 8) | rows);
+    }
+
+    public static int rows(byte[] bytes, int pack) {
+        return Byte.toUnsignedInt(bytes[pack]);
+    }
+
+    public static int tailBytes(byte[] bytes, int pack) {
+        return Short.toUnsignedInt((short) SHORT.get(bytes, pack + 1));
+    }
+
+    public static int valueBytes(byte[] bytes, int pack) {
+        return (int) INT.get(bytes, pack + 3);
+    }
+
+    public static void putLength(byte[] bytes, int at, int valueBytes) {
+        INT.set(bytes, at, valueBytes);
+    }
+
+    public static int length(byte[] bytes, int at) {
+        return (int) INT.get(bytes, at);
+    }
+
+    public static int prefixBytes(byte[] bytes, int packing) {
+        return (short) SHORT.get(bytes, packing + PREFIX_LENGTH_AT);
+    }
+
+    public static int headerBytes(byte[] bytes, int packing) {
+        return end(bytes, packing, FIELDS - 1);
+    }
+
+    public static Field lats(byte[] bytes, int packing) {
+        return field(bytes, packing, LAT);
+    }
+
+    public static Field lons(byte[] bytes, int packing) {
+        return field(bytes, packing, LON);
+    }
+
+    public static Field versions(byte[] bytes, int packing) {
+        return field(bytes, packing, VERSION);
+    }
+
+    /** Of prefix and tail together. */
+    public static Field idLengths(byte[] bytes, int packing) {
+        return field(bytes, packing, ID_LENGTH);
+    }
+
+    /** Whether the packing can express a stored row; see {@link Rows}. */
+    public static boolean suits(byte[] bytes, int packing, byte[] row) {
+        for (int field = 0; field < FIELDS; field++) {
+            int half = 4 * width(bytes, packing, field);
+            if ((stored(row, 0, field) - base(bytes, packing, field)) >>> half >>> half != 0) {
+                return false;
+            }
+        }
+        int prefix = prefixBytes(bytes, packing);
+        return prefix <= Rows.idBytes(row, 0)
+                && shared(bytes, packing + PACKING_BYTES, row, Rows.HEADER_BYTES, prefix) == prefix;
+    }
+
+    /** Writes the header of the stored row at {@code at}, which the packing must suit. */
+    public static void putHeader(byte[] bytes, int packing, int header, byte[] rows, int at) {
+        // Each word spills over what comes before its field, which is written next.
+        long before = (long) LONG.get(bytes, header - Long.BYTES);
+        long lat = excess(bytes, packing, rows, at, LAT);
+        long lon = excess(bytes, packing, rows, at, LON);
+        long version = excess(bytes, packing, rows, at, VERSION);
+        long idLength = excess(bytes, packing, rows, at, ID_LENGTH);
+        int ends = (int) INT.get(bytes, packing + ENDS_AT);
+        LONG.set(bytes, header + (ends >>> 24) - Long.BYTES, idLength);
+        LONG.set(bytes, header + (byte) (ends >>> 16) - Long.BYTES, version);
+        LONG.set(bytes, header + (byte) (ends >>> 8) - Long.BYTES, lon);
+        LONG.set(bytes, header + (byte) ends - Long.BYTES, lat);
+        LONG.set(bytes, header - Long.BYTES, before);
+    }
+
+    static void putField(byte[] bytes, int packing, int field, long base, int end) {
+        if (field == ID_LENGTH) {
+            SHORT.set(bytes, packing + Long.BYTES * field, (short) base);
+        } else {
+            LONG.set(bytes, packing + Long.BYTES * field, base);
+        }
+        bytes[packing + ENDS_AT + field] = (byte) end;
+    }
+
+    static void putPrefix(byte[] bytes, int packing, byte[] from, int at, int length) {
+        SHORT.set(bytes, packing + PREFIX_LENGTH_AT, (short) length);
+        System.arraycopy(from, at, bytes, packing + PACKING_BYTES, length);
+    }
+
+    static long stored(byte[] rows, int at, int field) {
+        return field == ID_LENGTH ? Rows.idBytes(rows, at) : (long) LONG.get(rows, at + Long.BYTES * field);
+    }
+
+    /** How many of the first bytes are the same in both. */
+    static int shared(byte[] one, int oneAt, byte[] other, int otherAt, int most) {
+        int same = 0;
+        while (same < most && one[oneAt + same] == other[otherAt + same]) {
+            same++;
+        }
+        return same;
+    }
+
+    private static Field field(byte[] bytes, int packing, int field) {
+        return new Field(base(bytes, packing, field), end(bytes, packing, field), width(bytes, packing, field));
+    }
+
+    /** In the highest bytes of a word. */
+    private static long excess(byte[] bytes, int packing, byte[] rows, int at, int field) {
+        return (stored(rows, at, field) - base(bytes, packing, field))
+                << (Long.SIZE - 8 * width(bytes, packing, field));
+    }
+
+    private static long base(byte[] bytes, int packing, int field) {
+        int at = packing + Long.BYTES * field;
+        return field == ID_LENGTH ? (short) SHORT.get(bytes, at) : (long) LONG.get(bytes, at);
+    }
+
+    private static int end(byte[] bytes, int packing, int field) {
+        return bytes[packing + ENDS_AT + field];
+    }
+
+    private static int width(byte[] bytes, int packing, int field) {
+        return end(bytes, packing, field) - (field == 0 ? 0 : end(bytes, packing, field - 1));
+    }
+}
