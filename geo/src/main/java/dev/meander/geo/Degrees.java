@@ -9,6 +9,10 @@ public final class Degrees {
     private Degrees() {}
 
     public static double sin(double degrees) {
+        if (degrees != 0 && Math.abs(degrees) < 44) {
+            // As below, where there would be no quarter to take off. Every short distance needs two of these.
+            return sinSeries(Math.toRadians(degrees));
+        }
         double quarters = Math.rint(degrees * (1.0 / 90));
         return sin((int) quarters, degrees - 90 * quarters);
     }
@@ -23,22 +27,26 @@ public final class Degrees {
         return 180 - Math.abs(180 - Math.abs(lon1 - lon2));
     }
 
-    /** Within 45 degrees of a quarter turn, these Taylor series are right to the last bit or two. */
     private static double sin(int quarters, double rest) {
         double x = Math.toRadians(rest);
+        double value = (quarters & 1) == 0 ? sinSeries(x) : cosSeries(x);
+        return (quarters & 2) == 0 ? value : -value;
+    }
+
+    /** Up to 45 degrees, these Taylor series are right to the last bit or two. */
+    private static double sinSeries(double x) {
         double z = x * x;
         double z2 = z * z;
-        double value;
-        if ((quarters & 1) == 0) {
-            double low = -1.0 / 6 + z * (1.0 / 120) + z2 * (-1.0 / 5040 + z * (1.0 / 362880));
-            double high = -1.0 / 39916800 + z * (1.0 / 6227020800L) - z2 * (1.0 / 1307674368000L);
-            value = x + x * z * (low + z2 * z2 * high);
-        } else {
-            double low = -0.5 + z * (1.0 / 24) + z2 * (-1.0 / 720 + z * (1.0 / 40320));
-            double high =
-                    -1.0 / 3628800 + z * (1.0 / 479001600) + z2 * (-1.0 / 87178291200L + z * (1.0 / 20922789888000L));
-            value = 1 + z * (low + z2 * z2 * high);
-        }
-        return (quarters & 2) == 0 ? value : -value;
+        double low = -1.0 / 6 + z * (1.0 / 120) + z2 * (-1.0 / 5040 + z * (1.0 / 362880));
+        double high = -1.0 / 39916800 + z * (1.0 / 6227020800L) - z2 * (1.0 / 1307674368000L);
+        return x + x * z * (low + z2 * z2 * high);
+    }
+
+    private static double cosSeries(double x) {
+        double z = x * x;
+        double z2 = z * z;
+        double low = -0.5 + z * (1.0 / 24) + z2 * (-1.0 / 720 + z * (1.0 / 40320));
+        double high = -1.0 / 3628800 + z * (1.0 / 479001600) + z2 * (-1.0 / 87178291200L + z * (1.0 / 20922789888000L));
+        return 1 + z * (low + z2 * z2 * high);
     }
 }

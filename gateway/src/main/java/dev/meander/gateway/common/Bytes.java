@@ -1,9 +1,13 @@
 package dev.meander.gateway.common;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import tools.jackson.core.io.NumberOutput;
 
@@ -11,6 +15,17 @@ import tools.jackson.core.io.NumberOutput;
 public final class Bytes {
     private static final int MAX_LONG_BYTES = 20;
     private static final int KEPT_BYTES = 1 << 20;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+    /** Text of up to 16 bytes, which two stores write in a fraction of a copy's time. */
+    public record Label(long first, long second, int length) {
+        public static Label of(String text) {
+            byte[] bytes = text.getBytes(UTF_8);
+            checkArgument(bytes.length <= 2 * Long.BYTES, "too long for a label: %s", text);
+            byte[] words = Arrays.copyOf(bytes, 2 * Long.BYTES);
+            return new Label((long) WORD.get(words, 0), (long) WORD.get(words, Long.BYTES), bytes.length);
+        }
+    }
 
     private byte[] array = new byte[1024];
     private int size;
@@ -30,6 +45,15 @@ public final class Bytes {
             array = Arrays.copyOf(array, Math.max(size + bytes, 2 * array.length));
         }
         return array;
+    }
+
+    public Bytes add(Label label) {
+        byte[] to = room(2 * Long.BYTES);
+        int at = size;
+        size = at + label.length;
+        WORD.set(to, at, label.first);
+        WORD.set(to, at + Long.BYTES, label.second);
+        return this;
     }
 
     public Bytes add(char ascii) {

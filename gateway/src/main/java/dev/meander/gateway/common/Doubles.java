@@ -3,6 +3,7 @@ package dev.meander.gateway.common;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tools.jackson.core.io.NumberOutput;
 
@@ -23,6 +24,10 @@ final class Doubles {
     private static final long SIXTEEN_DIGITS = EIGHT_DIGITS * EIGHT_DIGITS;
     private static final long HIDDEN_BIT = 1L << 52;
 
+    /** Every coordinate's whole part, and that of most distances. */
+    private static final long[] SMALL_WHOLES =
+            IntStream.range(0, 1000).mapToLong(Doubles::wholeText).toArray();
+
     private Doubles() {}
 
     /** Returns the end of the text. */
@@ -32,20 +37,35 @@ final class Doubles {
             return NumberOutput.outputDouble(number, to, start);
         }
         to[start] = '-';
-        int at = start + (number < 0 ? 1 : 0);
-        long whole = digits((long) size);
-        int leadingZeros = Long.numberOfTrailingZeros(whole | (1L << 56)) / Byte.SIZE;
-        WORD.set(to, at, (whole | ZEROS) >>> (Byte.SIZE * leadingZeros));
-        at += Long.BYTES - leadingZeros;
-        to[at++] = '.';
+        int at = writeWhole((int) size, to, start + (int) (Double.doubleToRawLongBits(number) >>> 63));
+        return writeDecimals(size, to, at);
+    }
 
+    /** With the point. */
+    private static int writeWhole(int whole, byte[] to, int at) {
+        long text = whole < SMALL_WHOLES.length ? SMALL_WHOLES[whole] : wholeText(whole);
+        WORD.set(to, at, text);
+        return at + Long.BYTES - Long.numberOfLeadingZeros(text) / Byte.SIZE;
+    }
+
+    /** Up to seven digits and the point, the first lowest, and then zero bytes. */
+    private static long wholeText(int whole) {
+        long digits = digits(whole) >>> Byte.SIZE;
+        int leadingZeros = Long.numberOfTrailingZeros(digits | (1L << 48)) / Byte.SIZE;
+        return (digits | (ZEROS >>> Byte.SIZE) | ((long) '.' << 56)) >>> (Byte.SIZE * leadingZeros);
+    }
+
+    private static int writeDecimals(double size, byte[] to, int at) {
         int fractionBits = 52 - Math.getExponent(size);
         // 1233 / 4096 is the logarithm of 2.
         int places = ((fractionBits * 1233) >> 12) + 1;
         long decimals = decimals(size, fractionBits, places);
-        if (places <= 16) {
-            return writeSixteen(decimals * TENS[16 - places], to, at);
-        }
+        return places <= 16
+                ? writeSixteen(decimals * TENS[16 - places], to, at)
+                : writeLonger(decimals, places, to, at);
+    }
+
+    private static int writeLonger(long decimals, int places, byte[] to, int at) {
         WORD.set(to, at, (digits(decimals / SIXTEEN_DIGITS) | ZEROS) >>> (Byte.SIZE * (24 - places)));
         int end = writeSixteen(decimals % SIXTEEN_DIGITS, to, at + places - 16);
         while (to[end - 1] == '0') {
@@ -76,15 +96,20 @@ final class Doubles {
         long fraction = significand << (Long.SIZE - fractionBits);
         long rest = fraction * scale;
         long tolerance = scale << (Long.SIZE - 1 - fractionBits);
+        return 10 * Math.unsignedMultiplyHigh(fraction, scale) + lastDigit(rest, tolerance);
+    }
 
+    /** From 0 to 10. */
+    private static long lastDigit(long rest, long tolerance) {
         long last = Math.unsignedMultiplyHigh(rest, 10);
         // Rounds half to even.
         last += ((rest * 10 - 1 + (last & 1)) & (rest * 10)) >>> 63;
         long below = rest >>> 1;
         long above = Long.MAX_VALUE - below;
-        last = below < tolerance >>> 1 ? 0 : last;
-        last = above < tolerance >>> 1 ? 10 : last;
-        return 10 * Math.unsignedMultiplyHigh(fraction, scale) + last;
+        // All ones if the digit can go. Which way this falls is chance, and so no matter for a branch.
+        long down = (below - (tolerance >>> 1)) >> 63;
+        long up = (above - (tolerance >>> 1)) >> 63;
+        return (last & ~(down | up)) | (10 & up);
     }
 
     /** Eight digits as the values of eight bytes, the first lowest. Each step halves every group at once. */

@@ -6,6 +6,7 @@ import dev.meander.client.Cursor;
 import dev.meander.client.Explain;
 import dev.meander.client.Item;
 import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.common.Bytes.Label;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * output may be emptied between calls. Until the end it is not valid JSON, so a part cannot pass for the whole.
  */
 public final class ItemsJson {
-    private static final byte[] LAT = ",\"lat\":".getBytes(UTF_8);
-    private static final byte[] LON = ",\"lon\":".getBytes(UTF_8);
-    private static final byte[] DISTANCE = ",\"distance_m\":".getBytes(UTF_8);
-    private static final byte[] VERSION = ",\"version\":\"".getBytes(UTF_8);
-    private static final byte[] VALUE = ",\"value\":".getBytes(UTF_8);
+    private static final Label LAT = Label.of(",\"lat\":");
+    private static final Label LON = Label.of(",\"lon\":");
+    private static final Label DISTANCE = Label.of(",\"distance_m\":");
+    private static final Label VERSION = Label.of(",\"version\":\"");
+    private static final Label VALUE = Label.of(",\"value\":");
     private static final byte[] VALUE_BASE64 = ",\"value_base64\":\"".getBytes(UTF_8);
     private static final byte[] GEOMETRY = "},\"geometry\":{\"type\":\"Point\",\"coordinates\":[".getBytes(UTF_8);
 
@@ -59,12 +60,19 @@ public final class ItemsJson {
         if (count++ > 0) {
             out.add(',');
         }
+        // All that takes long comes first, so that the processor can work on it while the text is written.
+        double lat = row.lat();
+        double lon = row.lon();
+        double meters = row.distanceMeters();
+        byte[] bytes = row.bytes();
         open(row.layer());
-        Strings.add(out, row.bytes(), row.idOffset(), row.idLength());
-        position(row.lat(), row.lon());
-        out.add(DISTANCE).addDouble(row.distanceMeters());
-        content(row.version(), row.bytes(), row.valueOffset(), row.valueLength());
-        close(row.lat(), row.lon());
+        Strings.add(out, bytes, row.idOffset(), row.idLength());
+        position(lat, lon);
+        out.add(DISTANCE).addDouble(meters);
+        if (style.versions || style.values) {
+            content(row.version(), bytes, row.valueOffset(), row.valueLength());
+        }
+        close(lat, lon);
     }
 
     public void end(@Nullable Explain explain) {
