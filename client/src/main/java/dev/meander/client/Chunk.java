@@ -13,10 +13,7 @@ import dev.meander.wire.LayerRows;
 import dev.meander.wire.WireItem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Chunk {
     /** The memory of one, beyond its pack. */
     static final int BYTES = 88;
-
-    private static final int SHORT_BYTES = 2 * Long.BYTES;
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     final String layer;
     final byte[] bytes;
@@ -142,7 +136,7 @@ final class Chunk {
 
     /** The whole ids back to back, in the scratch if it is large enough and otherwise in a new one. */
     byte[] ids(byte[] scratch) {
-        int room = allIdBytes() + SHORT_BYTES;
+        int room = allIdBytes() + Packs.SPILL_BYTES;
         byte[] ids = scratch.length < room ? new byte[2 * room] : scratch;
         copyIds(ids);
         return ids;
@@ -152,7 +146,7 @@ final class Chunk {
     byte[] whole() {
         byte[] made = prefixBytes == 0 ? bytes : whole;
         if (made == null) {
-            made = new byte[allIdBytes() + Math.max(SHORT_BYTES, valuesEnd - valuesAt)];
+            made = new byte[allIdBytes() + Math.max(Packs.SPILL_BYTES, valuesEnd - valuesAt)];
             copyIds(made);
             System.arraycopy(bytes, valuesAt, made, allIdBytes(), valuesEnd - valuesAt);
             whole = made;
@@ -176,26 +170,11 @@ final class Chunk {
         return prefixBytes * count + tailsEnd - tailsAt;
     }
 
-    /** May write {@link #SHORT_BYTES} past their end. */
     private void copyIds(byte[] into) {
-        int tailAt = tailsAt;
-        int at = 0;
-        for (int row = 0; row < count; row++) {
-            int tail = tailBytes(row);
-            copy(packingAt + Packs.PACKING_BYTES, into, at, prefixBytes);
-            copy(tailAt, into, at + prefixBytes, tail);
-            tailAt += tail;
-            at += prefixBytes + tail;
-        }
-    }
-
-    /** Most parts of ids are short, and two words cost a fraction of a call. */
-    private void copy(int from, byte[] into, int at, int length) {
-        if (length <= SHORT_BYTES && from <= bytes.length - SHORT_BYTES) {
-            WORD.set(into, at, (long) WORD.get(bytes, from));
-            WORD.set(into, at + Long.BYTES, (long) WORD.get(bytes, from + Long.BYTES));
+        if (prefixBytes == 0) {
+            System.arraycopy(bytes, tailsAt, into, 0, tailsEnd - tailsAt);
         } else {
-            System.arraycopy(bytes, from, into, at, length);
+            Packs.copyIds(bytes, packingAt, headersAt, tailsAt, count, into, 0);
         }
     }
 

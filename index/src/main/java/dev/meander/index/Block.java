@@ -81,6 +81,10 @@ final class Block extends Node {
         return headerAt(size) + tailBytes(offset(row));
     }
 
+    int prefixBytes() {
+        return prefixBytes;
+    }
+
     int headerBytes() {
         return headerBytes;
     }
@@ -107,10 +111,10 @@ final class Block extends Node {
     int packBytes(long rows, boolean withValues) {
         int lengths = lengths(rows);
         int count = Long.bitCount(rows);
-        return (count == 0 ? 0 : Packs.SIZES_BYTES + Packs.PACKING_BYTES + prefixBytes)
-                + headerBytes * count
-                + tailBytes(lengths)
-                + (withValues ? Packs.LENGTH_BYTES * count + valueBytes(lengths) : 0);
+        int rest = withValues ? (prefixBytes + Packs.LENGTH_BYTES) * count + valueBytes(lengths) : prefixBytes;
+        return count == 0
+                ? 0
+                : Packs.SIZES_BYTES + Packs.PACKING_BYTES + headerBytes * count + tailBytes(lengths) + rest;
     }
 
     @Override

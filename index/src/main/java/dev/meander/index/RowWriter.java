@@ -25,7 +25,7 @@ final class RowWriter {
     private int fetchedTo;
 
     void write(Hits hits, QueryReply.Builder reply) {
-        int most = Math.toIntExact(hits.bytes());
+        int most = Math.toIntExact(hits.bytes() + Packs.SPILL_BYTES);
         if (most > buffer.length || (buffer.length > KEPT_BYTES && most <= KEPT_BYTES / 2)) {
             buffer = new byte[most + most / 4];
         }
@@ -62,37 +62,57 @@ final class RowWriter {
                 prefetch(hits, fetchedFrom, fetchedTo);
             }
             if (hits.rows[i] != 0) {
-                at = writePack(hits.blocks[i], hits.rows[i], hits.withValues(), at);
+                at = hits.withValues()
+                        ? writeWithValues(hits.blocks[i], hits.rows[i], at)
+                        : writeBare(hits.blocks[i], hits.rows[i], at);
             }
         }
         return at;
     }
 
-    private int writePack(Block block, long rows, boolean withValues, int pack) {
-        byte[] data = block.data;
+    /** Returns where the pack ends. */
+    private int writeBare(Block block, long rows, int pack) {
         int count = Long.bitCount(rows);
-        int headersTo = pack + Packs.SIZES_BYTES + block.headerAt(0) - block.packingAt();
+        int packing = pack + Packs.SIZES_BYTES;
+        int headersTo = packing + block.headerAt(0) - block.packingAt();
         int tailsStart = headersTo + block.headerBytes() * count;
         int tailsTo = tailsStart;
         if (count == block.size) {
-            tailsTo = copy(data, block.packingAt(), data.length, pack + Packs.SIZES_BYTES);
+            tailsTo = copy(block, block.packingAt(), block.tailAt(count), packing);
         } else {
-            copy(data, block.packingAt(), block.headerAt(0), pack + Packs.SIZES_BYTES);
+            copy(block, block.packingAt(), block.headerAt(0), packing);
             for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
-                headersTo = copy(data, block.headerAt(runStart(rest)), block.headerAt(runEnd(rest)), headersTo);
-                tailsTo = copy(data, block.tailAt(runStart(rest)), block.tailAt(runEnd(rest)), tailsTo);
+                headersTo = copy(block, block.headerAt(runStart(rest)), block.headerAt(runEnd(rest)), headersTo);
+                tailsTo = copy(block, block.tailAt(runStart(rest)), block.tailAt(runEnd(rest)), tailsTo);
             }
         }
-        int valuesStart = tailsTo + Packs.LENGTH_BYTES * count;
-        int valueBytes = withValues ? writeValues(block, rows, tailsTo, valuesStart) - valuesStart : 0;
-        Packs.putSizes(buffer, pack, count, tailsTo - tailsStart, valueBytes);
-        return valueBytes == 0 ? tailsTo : valuesStart + valueBytes;
+        Packs.putSizes(buffer, pack, count, tailsTo - tailsStart, 0);
+        return tailsTo;
     }
 
-    /** Returns where the values end. */
-    private int writeValues(Block block, long rows, int lengthsStart, int valuesStart) {
-        int lengthTo = lengthsStart;
-        int valuesTo = valuesStart;
+    /** Ids go whole. A client shows an id and its value in one array, and would have to copy the values for that. */
+    private int writeWithValues(Block block, long rows, int pack) {
+        int count = Long.bitCount(rows);
+        int lengths = block.lengths(rows);
+        int idBytes = block.prefixBytes() * count + Block.tailBytes(lengths);
+        int headersTo = pack + Packs.SIZES_BYTES + Packs.PACKING_BYTES;
+        int idsTo = headersTo + block.headerBytes() * count;
+        Packs.putSizes(buffer, pack, count, idBytes, Block.valueBytes(lengths));
+        Packs.copyWithoutPrefix(block.data, block.packingAt(), buffer, pack + Packs.SIZES_BYTES);
+        for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
+            int from = runStart(rest);
+            int to = runEnd(rest);
+            headersTo = copy(block, block.headerAt(from), block.headerAt(to), headersTo);
+            idsTo = Packs.copyIds(
+                    block.data, block.packingAt(), block.headerAt(from), block.tailAt(from), to - from, buffer, idsTo);
+        }
+        return Block.valueBytes(lengths) == 0 ? idsTo : writeValues(block, rows, idsTo);
+    }
+
+    /** Their lengths first. */
+    private int writeValues(Block block, long rows, int start) {
+        int lengthTo = start;
+        int valuesTo = start + Packs.LENGTH_BYTES * Long.bitCount(rows);
         for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
             int from = Block.valueBytes(block.offset(runStart(rest)));
             int to = from;
@@ -101,13 +121,13 @@ final class RowWriter {
                 Packs.putLength(buffer, lengthTo, next - to);
                 to = next;
             }
-            valuesTo = copy(block.data, from, to, valuesTo);
+            valuesTo = copy(block, from, to, valuesTo);
         }
         return valuesTo;
     }
 
-    private int copy(byte[] data, int from, int to, int at) {
-        System.arraycopy(data, from, buffer, at, to - from);
+    private int copy(Block block, int from, int to, int at) {
+        System.arraycopy(block.data, from, buffer, at, to - from);
         return at + to - from;
     }
 

@@ -28,6 +28,7 @@ public final class Packs {
 
     public static final int MAX_HEADER_BYTES = 26;
     public static final int LENGTH_BYTES = 4;
+    public static final int SPILL_BYTES = 2 * Long.BYTES;
 
     // The fields, of which the first three are in the order of a stored row.
     private static final int LAT = 0;
@@ -108,6 +109,32 @@ public final class Packs {
         return field(bytes, packing, ID_LENGTH);
     }
 
+    /** Copies a packing without its prefix, for a pack whose tails are whole ids. */
+    public static void copyWithoutPrefix(byte[] bytes, int packing, byte[] into, int at) {
+        System.arraycopy(bytes, packing, into, at, PACKING_BYTES);
+        SHORT.set(into, at + PREFIX_LENGTH_AT, (short) 0);
+    }
+
+    /**
+     * Copies the whole ids of so many rows, from the one with this header and tail on. Returns where they end, and may
+     * write {@link #SPILL_BYTES} past that.
+     */
+    public static int copyIds(byte[] bytes, int packing, int header, int tail, int rows, byte[] into, int start) {
+        Field lengths = idLengths(bytes, packing);
+        int prefixBytes = prefixBytes(bytes, packing);
+        int headerBytes = headerBytes(bytes, packing);
+        int tailAt = tail;
+        int at = start;
+        for (int row = 0; row < rows; row++) {
+            int tailBytes = (int) lengths.of(bytes, header + headerBytes * row) - prefixBytes;
+            copyShort(bytes, packing + PACKING_BYTES, into, at, prefixBytes);
+            copyShort(bytes, tailAt, into, at + prefixBytes, tailBytes);
+            tailAt += tailBytes;
+            at += prefixBytes + tailBytes;
+        }
+        return at;
+    }
+
     /** Whether the packing can express a stored row; see {@link Rows}. */
     public static boolean suits(byte[] bytes, int packing, byte[] row) {
         for (int field = 0; field < FIELDS; field++) {
@@ -162,6 +189,16 @@ public final class Packs {
             same++;
         }
         return same;
+    }
+
+    /** Most parts of ids are short, and two words cost a fraction of a call. */
+    private static void copyShort(byte[] bytes, int from, byte[] into, int at, int length) {
+        if (length <= SPILL_BYTES && from <= bytes.length - SPILL_BYTES) {
+            LONG.set(into, at, (long) LONG.get(bytes, from));
+            LONG.set(into, at + Long.BYTES, (long) LONG.get(bytes, from + Long.BYTES));
+        } else {
+            System.arraycopy(bytes, from, into, at, length);
+        }
     }
 
     private static Field field(byte[] bytes, int packing, int field) {
