@@ -111,7 +111,7 @@ A file in random order has no runs, and was not tried at this size.
 - **Bulk writes into hot ground.** Undoing a run's writes, which are mostly in the hot 1%, kept a few one-core servers saturated and their ranges changing leaders for as long as we
   watched, a minute and a half. One refused about 15,000 resent writes a second.
 - **The layout at 1,000.** The simulator lays it out in 37 s, with unlimited CPU. On real machines, ten servers to eight cores, it made 4,800 moves in 28 s, and then the control range
-  lost its leader repeatedly for two minutes. We did not find out why. All 1,000 servers report and show signs of life to three, whose machines they shared.
+  lost its leader repeatedly for two minutes. No logs were kept. [slow-control.md](slow-control.md) has a way to get the same symptom, and its cure.
 - **The peak itself.** Load machines of four cores could not send 8,000 operations a second each to 400 servers: failures ranged from 19,000 to a million by machine, and their own handshakes took
   up to 2 s. We cannot say what the servers would have done.
 

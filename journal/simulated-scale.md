@@ -38,8 +38,8 @@ Clients start a hundred at a time, since each holds the whole map; what they cos
 
 ## Laying out an import
 
-`sim/simulate layout SERVERS 200000000` announces 200 million items in 30 towns, and ends when placement has settled. No items
-follow, and simulated servers are never short of CPU, so the times are a lower bound.
+`sim/simulate layout SERVERS 200000000 0` announces 200 million items in 30 towns, and ends when placement has settled. No items
+follow, and simulated servers are never short of CPU, so the times are a lower bound. [slow-control.md](slow-control.md) has runs in which they are, and a layout that no longer waits to settle.
 
 The old planner cut the ground into two pieces a server where it lay, and moved each three times from the same three servers.
 Homes went the same way when servers joined. Now a range is cut 16 ways, and a piece is cut again only once it has reached its

@@ -7,6 +7,7 @@ import dev.meander.server.Node;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.storage.DamagedDiskException;
 import dev.meander.storage.FileDisk;
+import dev.meander.wire.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +71,10 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                     },
                     runtime);
             CompletableFuture.anyOf(started, ended).join();
+            // The first hash of a message would load all their descriptors on the loop, and on all servers at once.
+            Thread.ofPlatform().name("descriptors").daemon().start(() -> {
+                var _ = Message.getDescriptor();
+            });
             watch = new StallWatch(runtime, stall -> LOG.warn("{}", stall));
         } catch (DamagedDiskException e) {
             rebuild(Messages.of(e));

@@ -290,6 +290,28 @@ class PlannerTest {
     }
 
     @Test
+    void aLargeLayoutIsReadyOnceCutAndBalancedThoughAFewRangesHaveNoLeader() {
+        ModelCluster cluster = started(POLICY, "abc".repeat(70));
+        long items = 10 * ITEMS;
+        cluster.setForecast(new Forecast(CELLS, items, 0, POLICY));
+        for (int round = 0; !cluster.round().nearlySettled(); round++) {
+            assertThat(round).isLessThan(ROUNDS);
+        }
+        int ranges = cluster.ranges(Span.ALL).size();
+        List<Long> holders = cluster.ranges(Span.HOMES).getFirst().nodes();
+        silence(cluster, 5000, holders.get(0), holders.get(1));
+
+        Plan plan = cluster.round();
+        assertThat(plan.nearlySettled()).isTrue();
+        assertThat(plan.settled()).isFalse();
+
+        cluster.setItems(items);
+        assertThat(peak(items(cluster), 210)).isLessThan(1.25);
+        cluster.round();
+        assertThat(cluster.ranges(Span.ALL)).hasSize(ranges);
+    }
+
+    @Test
     void theControlRangeOfALargeClusterKeepsItsServersToItself() {
         ModelCluster cluster = grown("abc".repeat(44));
         Range control = cluster.ranges(Span.CONTROL).getFirst();

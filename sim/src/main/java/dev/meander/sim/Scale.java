@@ -81,7 +81,9 @@ final class Scale {
     /** The items are only announced. */
     static List<Meter.Reading> layOut(int servers, long items, int slowness, PrintStream out) {
         Scale scale = new Scale(servers, Map.of(), slowness, out);
-        scale.layOut(scale.join(servers), scale.inCities((int) Math.min(SAMPLE, items)), items);
+        SimClient client = scale.join(servers);
+        scale.layOut(client, scale.inCities((int) Math.min(SAMPLE, items)), items);
+        scale.loseControlLeader(client);
         return scale.readings;
     }
 
@@ -139,6 +141,19 @@ final class Scale {
         describe(client, places, movesBefore);
         query(client);
         out.printf("the answers held all %d items that they owed%n", cluster.history.check());
+    }
+
+    /** Until its successor has heard from all the others. */
+    private void loseControlLeader(SimClient client) {
+        cluster.running().stream()
+                .filter(machine -> machine.host().leadsControl())
+                .forEach(machine -> machine.stop(true));
+        phase(
+                "control leader dies",
+                () -> status(client).getNodesList().stream()
+                                .filter(node -> node.getState().equals("up"))
+                                .count()
+                        == cluster.running().size());
     }
 
     private void save(SimClient client, List<Edit> items) {

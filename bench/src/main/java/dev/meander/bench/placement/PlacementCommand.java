@@ -58,6 +58,9 @@ public final class PlacementCommand implements Callable<Integer> {
     @Option(names = "--servers", description = "Servers, in three zones.")
     private int servers = 400;
 
+    @Option(names = "--add", description = "The servers to add in the end, in percent.")
+    private int addedPercent = 10;
+
     @Option(names = "--grow", description = "Let the data grow from one range, with no layout in advance.")
     private boolean grow;
 
@@ -79,6 +82,9 @@ public final class PlacementCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--servers must be 3 to 5,000, and --items 1 million to 10 billion");
         }
+        if (addedPercent < 1 || addedPercent > 1000) {
+            throw new ParameterException(spec.commandLine(), "--add must be 1 to 1,000");
+        }
         Population population =
                 new Population(world, (int) Math.max(100_000, items / policy.maxItems() * POINTS_PER_RANGE), seed);
         ModelCluster cluster = load(population);
@@ -89,10 +95,10 @@ public final class PlacementCommand implements Callable<Integer> {
         cluster.makeHabit();
         settle(cluster, "an hour of it");
         rows.add(measure("staggered", Arrangement.planned(cluster), population, 0));
-        addServers(cluster, servers + Math.ceilDiv(servers, 10));
+        addServers(cluster, servers + Math.ceilDiv(servers * addedPercent, 100));
         long copied = cluster.itemsCopied();
         settle(cluster, "more servers");
-        rows.add(measure("10% more servers", Arrangement.planned(cluster), population, copied));
+        rows.add(measure(addedPercent + "% more servers", Arrangement.planned(cluster), population, copied));
         print(timed(cluster, rows));
         return 0;
     }

@@ -1,0 +1,57 @@
+# A control leader that is short of processor time
+
+## The problem
+
+On 1,000 real servers the control range kept losing its leader during a layout ([scale.md](scale.md#not-solved)), and no logs were kept. The simulator had never
+charged for work. Now `sim/simulate layout SERVERS ITEMS SLOWNESS` makes each message cost 40 µs times the slowness, and the control range's servers also pay that
+multiple of their real processor time. Such runs do not repeat exactly; all figures here are single runs on a shared machine.
+
+| 1,000 servers, 100 million items | At 2ea3eeb | At 59121c3 |
+|---|---|---|
+| Slowness 5 | One leader; layout in 53 s | One leader; 29 and 31 s |
+| 12 | One leader lost; the layout was logged five times, and had not ended after 88 s | not run |
+| 20 | **A new leader about every 7 s**, term 38 after 252 s, and the cluster never finished forming | One leader; formed in 126 and 161 s, layout in 268 s |
+
+The first guess, a long turn, was wrong: no task took over 65 ms. The cause was a queue of short ones. Raft's messages waited behind up to 1,000 reports, and
+each consequence added work:
+
+- A report that took 1.5 s was sent again, by way of both followers.
+- A new leader got two reports from every server at once.
+- Servers out of touch greeted up to eight seeds each, and the control range's servers are usually among them.
+- Each retry of a layout put its 1.6 MB in the log again, and began it anew.
+
+**This is the symptom, and not proof of the cause.** A real leader of 263 and of 603 servers, most of them in two JVMs, used about a sixth of a core, which is a slowness near 2. The failed
+one would have had to get a tenth of that speed, from a cold JVM among nine others and the tunnel. So the log now says why a control leader was lost, and a
+watching thread names any stall of the loop over 200 ms.
+
+## What was chosen
+
+| Change | Why | Price |
+|---|---|---|
+| The control range's Raft ticks once in 1 + servers / 250 ticks, 5 at most | Its timeout must exceed one pass over all reports. No query or write waits for it. | After its leader died, all were heard again in 3.3 s at 400 servers and 9.4 s at 1,000. |
+| A report may take three report intervals | Each server then has one in the queue. | |
+| A server rests servers / 50 times as long as its report waited beyond 30 ms | The queue shrinks to a fraction of the servers, with no word from the leader. | News comes later. The rest is capped so that the server does not count as down, so a leader must still manage about 250 reports a second. |
+| A late slice of planning does the work of up to four | One slice for each pass over the reports would starve it. | Longer turns on a crowded loop |
+| Fewer greetings, slower retries of a join, a layout logged once | See above. | |
+| A layout ends with one range in 20 still unsettled | Two thirds of its time went to the last few moves, and to 21 rounds in a row with none. | About 50 moves overlap the first items. The fullest server is the same, 1.19. |
+
+Set aside without being built: serving Raft's messages first, since they also wait in the kernel and the tunnel, where we have no say; and planning on another thread, which
+shortens no queue on a machine with no core to spare.
+
+At slowness 5, with 200 million items, the layout takes 17 to 19 s at 400 servers, where it took 35, and 33 s at 1,000.
+
+## From 400 servers to 1,000
+
+`sim/simulate grow 400 600 200000000 5`: 25 s after 600 servers start, 9,500 moves are done and the fullest holds 1.2 times the mean. A trickle of small
+corrections goes on for over a minute. Copies there cost one slow read and few bytes, so this is a lower bound.
+
+`bench placement --world NATIONAL --items 200000000 --add 150` ends as well as a fresh layout on 1,000: 2.34 servers for 1 km against 2.25, and the fullest at 1.18 in both.
+It copies 82% of the data, where 60% is the least.
+
+Real servers, 6 growing to 15 on four cores with 3 million items, 2,000 operations a second and `snapshot.mb-per-s=8`, had made all but one of their moves after 64 s. No query failed and
+21,811 checked answers were right. Two of 46,000 writes were refused, and write p99 was 1 to 3 s while the cores were saturated.
+
+## Left
+
+Every change of a range reaches every server from three peers: 0.3 MB/s each in a layout, 0.7 MB/s in that growth. With 600 real servers on three cores, gossip took three quarters of
+the loops' samples and their layout stalled, though the control range kept its leader. With a core each it should be a few percent. Not spreading the steps within a move would about halve it.
