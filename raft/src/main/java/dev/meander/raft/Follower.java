@@ -52,18 +52,18 @@ final class Follower {
         }
     }
 
-    /** An append without entries only brings the commit index, and draws no reply. */
+    /** An append without entries only brings the commit index or an offer, and draws no reply. */
     void onAppend(RaftMessage append) {
         boolean accepted = accept(append);
+        if (accepted && append.getSynced() > log.commit()) {
+            offers.add(append.getSynced());
+            commitWhatBothSynced();
+        }
         if (append.getEntriesCount() == 0) {
             return;
         }
         if (accepted) {
             owesAcknowledgement = true;
-            if (append.getSynced() > log.commit()) {
-                offers.add(append.getSynced());
-                commitWhatBothSynced();
-            }
         } else {
             reject(append, outbox.queue(RaftMessage.Type.APPEND_REPLY, leader));
         }
@@ -85,7 +85,8 @@ final class Follower {
             owesAcknowledgement = synced < matched;
             output.send(outbox.message(RaftMessage.Type.APPEND_REPLY, leader)
                     .setHint(matched)
-                    .setIndex(synced));
+                    .setIndex(synced)
+                    .setCommit(log.commit()));
         }
     }
 

@@ -19,7 +19,7 @@ final class Leader {
     private final long termStart;
     private Progress[] followers = {};
     private long tick;
-    private boolean syncFirst;
+    private Offers offers = Offers.NONE;
     /** The end of the log at the last tick. No entry waits longer than that for the leader's own sync. */
     private long lastAtTick;
     /** The highest index that any follower has been told that its own sync commits. */
@@ -148,8 +148,8 @@ final class Leader {
         }
     }
 
-    void setSyncFirst(boolean syncFirst) {
-        this.syncFirst = syncFirst;
+    void setOffers(Offers offers) {
+        this.offers = offers;
     }
 
     long offered() {
@@ -168,6 +168,7 @@ final class Leader {
         }
         if (!reply.getRejected()) {
             follower.accepted(reply.getHint(), reply.getIndex());
+            follower.commit = Math.max(follower.commit, reply.getCommit());
             if (follower.match() > log.commit()) {
                 advanceCommit();
             }
@@ -188,20 +189,27 @@ final class Leader {
     }
 
     void flush(Output output) {
+        boolean syncFirst = offers == Offers.WITH_ENTRIES;
         long sendable = syncFirst ? Math.max(ledger.durable(), Math.max(lastAtTick, termStart)) : log.last();
         for (Progress follower : followers) {
             while (follower.previous() >= log.base() && follower.previous() < sendable && follower.mayAppend()) {
                 sendEntries(follower, sendable, output);
             }
-            boolean owesCommit = follower.commitSent < log.commit();
-            boolean awaitsCommit = owesCommit && follower.offered < log.commit();
+            boolean streaming = !follower.probing() && follower.previous() >= log.base();
+            if (offers == Offers.AFTER_ENTRIES
+                    && streaming
+                    && offerable(follower, follower.previous()) > Math.max(follower.offered, log.commit())) {
+                output.send(withOffer(messageTo(follower, RaftMessage.Type.APPEND), follower, follower.previous()));
+            }
+            boolean owesCommit = Math.max(follower.commitSent, follower.commit) < log.commit();
+            boolean awaitsCommit = owesCommit && !(syncFirst && follower.offered >= log.commit());
             if (follower.heartbeatDue || follower.roundSent < round) {
                 output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT)
                         .setRound(round)
                         .setUnhurried(!awaitsCommit && follower.roundSent == round && !follower.probing()));
                 follower.heartbeatDue = false;
                 follower.roundSent = round;
-            } else if (owesCommit && !follower.probing() && follower.previous() >= log.base()) {
+            } else if (owesCommit && streaming) {
                 output.send(messageTo(follower, RaftMessage.Type.APPEND).setUnhurried(!awaitsCommit));
             }
         }
@@ -221,14 +229,23 @@ final class Leader {
             append.addEntries(log.entry(++index));
         } while (index < last && log.bytes(after, index + 1) <= MAX_APPEND_BYTES);
         follower.sent(index, log.bytes(after, index));
-        long synced = Math.min(index, ledger.durable());
+        output.send(withOffer(append, follower, index));
+    }
+
+    /** How much of the log up to {@code sent} the follower's own sync would commit, if it may be told so; or 0. */
+    private long offerable(Progress follower, long sent) {
+        long synced = Math.min(sent, ledger.durable());
         // An earlier term's entry may be on a majority and still be overwritten.
-        if (syncFirst && synced >= termStart && log.quorum().isMadeBy(self, follower.replica)) {
-            follower.offered = synced;
-            offered = Math.max(offered, synced);
-            append.setSynced(synced);
-        }
-        output.send(append);
+        return offers != Offers.NONE && synced >= termStart && log.quorum().isMadeBy(self, follower.replica)
+                ? synced
+                : 0;
+    }
+
+    private RaftMessage.Builder withOffer(RaftMessage.Builder append, Progress follower, long sent) {
+        long synced = offerable(follower, sent);
+        follower.offered = Math.max(follower.offered, synced);
+        offered = Math.max(offered, synced);
+        return append.setSynced(synced);
     }
 
     private RaftMessage.Builder messageTo(Progress follower, RaftMessage.Type type) {

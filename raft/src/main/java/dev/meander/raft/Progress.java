@@ -21,6 +21,8 @@ final class Progress {
     long commitSent;
     /** Up to here it has been told that its own sync commits. */
     long offered;
+    /** Up to here it has said that it knows of the commit. */
+    long commit;
 
     boolean heartbeatDue;
 

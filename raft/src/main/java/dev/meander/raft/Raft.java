@@ -104,13 +104,10 @@ public final class Raft {
         }
     }
 
-    /**
-     * While set, a leader syncs entries before it sends them, and says so. A follower that is a quorum with it then
-     * commits them by its own sync, maybe before the leader knows. It trades a sync for a round trip.
-     */
-    public void setSyncFirst(boolean syncFirst) {
+    /** Holds until it is set again, or this replica stops leading. */
+    public void setOffers(Offers offers) {
         if (leading != null) {
-            leading.setSyncFirst(syncFirst);
+            leading.setOffers(offers);
         }
     }
 

@@ -188,7 +188,7 @@ class ReplicationTest {
     @Test
     void aFollowerCommitsByItselfOnlyWhatBothItAndItsLeaderHaveSynced() {
         Group group = Group.led(3, Group.voters(1, 2, 3));
-        group.raft(1).setSyncFirst(true);
+        group.raft(1).setOffers(Offers.WITH_ENTRIES);
         group.drop = message -> message.getTo() != 2;
         group.replica(1).diskStalled = true;
         long late = group.write(1);
@@ -208,9 +208,35 @@ class ReplicationTest {
     }
 
     @Test
+    void anOfferFollowsEntriesThatLeftBeforeTheLeadersSync() {
+        Group group = Group.led(3, Group.voters(1, 2, 3));
+        group.raft(1).setOffers(Offers.AFTER_ENTRIES);
+        group.drop = message -> message.getTo() != 2;
+        group.replica(1).diskStalled = true;
+        long index = group.write(1);
+        assertThat(group.raft(2).lastIndex()).isEqualTo(index);
+        assertThat(group.raft(2).commit()).isLessThan(index);
+
+        group.replica(1).diskStalled = false;
+        group.settle();
+        assertThat(group.raft(2).commit()).isEqualTo(index);
+        assertThat(group.raft(1).commit()).isLessThan(index);
+    }
+
+    @Test
+    void aFollowerWithASlowDiskIsToldOfACommitAtOnceDespiteAnOffer() {
+        Group group = Group.led(3, Group.voters(1, 2, 3));
+        group.raft(1).setOffers(Offers.AFTER_ENTRIES);
+        group.drop = message -> message.getUnhurried();
+        group.replica(2).diskStalled = true;
+        long index = group.write(1);
+        assertThat(group.raft(2).commit()).isEqualTo(index);
+    }
+
+    @Test
     void aFollowerThatIsNoQuorumWithItsLeaderWaitsToBeToldOfACommit() {
         Group group = Group.led(5, Group.voters(1, 2, 3, 4, 5));
-        group.raft(1).setSyncFirst(true);
+        group.raft(1).setOffers(Offers.WITH_ENTRIES);
         group.isolate(1, 2);
         long index = group.write(1);
         assertThat(group.raft(2).lastIndex()).isEqualTo(index);

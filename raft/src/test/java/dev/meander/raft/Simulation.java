@@ -44,7 +44,7 @@ final class Simulation {
     private final double campaigns;
     private final double changes;
     private final double syncs;
-    private final double syncFirst;
+    private final double offers;
     private boolean faulty = true;
     private long now;
     private long scheduled;
@@ -60,7 +60,7 @@ final class Simulation {
         campaigns = oneOf(0, 0.002, 0.02);
         changes = oneOf(0, 0.02, 0.3);
         syncs = oneOf(0.1, 0.4, 1);
-        syncFirst = oneOf(0, 0.5, 1);
+        offers = oneOf(0, 0.5, 1);
         for (long id = 1; id <= SIZE; id++) {
             replicas.add(new Replica(id, Group.voters(1, 2, 3), random, this::send));
         }
@@ -133,7 +133,7 @@ final class Simulation {
             lead(replica);
         }
         if (!faulty || chance(0.8)) {
-            raft.setSyncFirst(chance(syncFirst));
+            raft.setOffers(chance(offers) ? (chance(0.5) ? Offers.WITH_ENTRIES : Offers.AFTER_ENTRIES) : Offers.NONE);
             raft.flush(replica);
         }
         boolean syncing = true;
@@ -147,7 +147,7 @@ final class Simulation {
         }
         committedAnywhere = Math.max(committedAnywhere, raft.commit());
         // A follower that commits by its own sync is ahead of its leader, and no writer has been told yet.
-        if (syncFirst == 0 || raft.isLeader()) {
+        if (offers == 0 || raft.isLeader()) {
             committed = Math.max(committed, raft.commit());
         }
     }

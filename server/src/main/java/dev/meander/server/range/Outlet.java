@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import dev.meander.protocol.RangeKind;
+import dev.meander.raft.Offers;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
 import dev.meander.server.range.Peers.Urgency;
@@ -41,11 +42,21 @@ final class Outlet implements Output {
     }
 
     void flush() {
-        // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
-        raft.setSyncFirst(raft.isLeader()
-                && replica.replicas().pacer.isFrugal()
-                && replica.leadership().filter(Leadership::isSteady).isPresent());
+        raft.setOffers(offers());
         raft.flush(this);
+    }
+
+    private Offers offers() {
+        // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
+        if (!raft.isLeader()
+                || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
+            return Offers.NONE;
+        }
+        if (replica.replicas().pacer.isFrugal()) {
+            return Offers.WITH_ENTRIES;
+        }
+        // Only readers are waited for.
+        return replica.kind() == RangeKind.GROUND ? Offers.AFTER_ENTRIES : Offers.NONE;
     }
 
     @Override
