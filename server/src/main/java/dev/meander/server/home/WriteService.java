@@ -63,7 +63,7 @@ public final class WriteService {
         this.services = services;
         this.replicas = replicas;
         this.limit = new WriteLimit(services.settings().get(Setting.WRITES_MAX_PENDING));
-        this.ground = new GroundCaller(services, replicas, steps, () -> hasRoom(pending, pendingBytes));
+        this.ground = new GroundCaller(services, replicas, steps, this::hasRoomForLate);
         replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
                 .filter(HomeLeader::isCurrent)
                 .forEach(HomeLeader::proceed));
@@ -168,6 +168,11 @@ public final class WriteService {
             return Wire.failure(Failure.Code.OVERLOADED, "the server has too many writes in progress");
         }
         return null;
+    }
+
+    /** Such writes count as held only from the next tick, so until then they get half of the ordinary room at most. */
+    private boolean hasRoomForLate() {
+        return hasRoom(pending, pendingBytes) && hasRoom(2 * (pending - held), 2 * (pendingBytes - heldBytes));
     }
 
     /** No more than a second limit's worth is set aside, however many ranges are slow. */
