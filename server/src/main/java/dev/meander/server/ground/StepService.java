@@ -51,6 +51,9 @@ public final class StepService {
             return;
         }
         Leadership leader = replica.leadership().orElse(null);
+        if (leader != null && leader.holdWhileFrozen(() -> replicas.beforeFlush(() -> handle(request, reply)))) {
+            return;
+        }
         Failure obstacle = leader == null ? replica.notLeader() : leader.obstacle();
         if (leader == null || obstacle != null) {
             reply.accept(Message.newBuilder().setFailure(obstacle));

@@ -53,13 +53,13 @@ public final class Leadership {
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+    private final Freeze freeze;
     private final long beganNanos;
     private OptionalLong orderedSuccessor = OptionalLong.empty();
     private long unappliedBytes;
     /** The last entry that changes the descriptor. One is proposed only when the one before it has been applied. */
     private long reshapeIndex;
 
-    private long freezeIndex;
     private long reviewedGeneration;
     private boolean reviewDue;
 
@@ -71,6 +71,7 @@ public final class Leadership {
         this.mover = new Mover(replica, this);
         this.merger = new Merger(replica, this);
         this.splitPolicy = new SplitPolicy(replica);
+        this.freeze = new Freeze(replica);
         this.retention = new Retention(replica, this);
     }
 
@@ -83,13 +84,18 @@ public final class Leadership {
         if (!replica.replicas().persistence.hasRoom() || !majorityHasRoom()) {
             return Wire.failure(Failure.Code.UNAVAILABLE, range + " takes no writes while its disks are full");
         }
-        if (raft.transferring() || !raft.hasQuorum() || isFreezing()) {
+        if (raft.transferring() || !raft.hasQuorum() || freeze.isOn()) {
             return replica.notLeader();
         }
         if (unappliedBytes > MAX_UNAPPLIED_BYTES) {
             return Wire.failure(Failure.Code.OVERLOADED, range + " has too many writes in progress");
         }
         return null;
+    }
+
+    /** If a merge is about to end, keeps the task until then and returns true. */
+    public boolean holdWhileFrozen(Runnable retry) {
+        return freeze.hold(retry);
     }
 
     /**
@@ -206,7 +212,9 @@ public final class Leadership {
         replica.contacts.breakPledges();
         if (propose(command, result -> {}, () -> {})) {
             reshapeIndex = raft.lastIndex();
-            freezeIndex = command.getRedescribe().getFrozenInto() != 0 ? reshapeIndex : freezeIndex;
+            if (command.getRedescribe().getFrozenInto() != 0) {
+                freeze.proposed(reshapeIndex);
+            }
         }
     }
 
@@ -235,6 +243,7 @@ public final class Leadership {
 
     void tick(long nowNanos) {
         grants.tick(nowNanos);
+        freeze.tick();
         retention.tick(nowNanos, grants.complete());
         splitPolicy.tick(nowNanos, grants.readMicros(nowNanos));
         reviewDue = true;
@@ -315,11 +324,7 @@ public final class Leadership {
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());
-    }
-
-    /** From the moment that the freeze is proposed: a node may merge without applying anything behind it. */
-    private boolean isFreezing() {
-        return replica.applied() < freezeIndex || replica.descriptor().getFrozenInto() != 0;
+        freeze.release();
     }
 
     private boolean majorityHasRoom() {
