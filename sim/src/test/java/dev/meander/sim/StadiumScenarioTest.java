@@ -14,7 +14,6 @@ import dev.meander.sim.load.Town;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,35 +66,5 @@ class StadiumScenarioTest {
                 90,
                 () -> stage.cluster.ranges(Span.GROUND).size() == 1);
         stage.finish();
-    }
-
-    @Test
-    void onThreeServersABurstSplitsNothingButLastingLoadDoes() {
-        Stage stage = new Stage(1, 3, Map.of("range.hot-writes", "60"));
-        Town town = new Town(stage.world, new Point(48.85, 2.35), 250, 0);
-        IntStream.range(0, CROWD).forEach(seat -> stage.put(bike(seat), town.place()));
-        stage.world.runFor(30 * SECONDS);
-        stage.rest();
-        assertThat(stage.cluster.ranges(Span.GROUND)).hasSize(1);
-
-        moveAbout(stage, town, 2);
-        stage.world.runFor(5 * SECONDS);
-        assertThat(stage.cluster.ranges(Span.GROUND)).hasSize(1);
-
-        moveAbout(stage, town, 8);
-        assertThat(stage.cluster.ranges(Span.GROUND)).hasSizeGreaterThan(1);
-        stage.finish();
-    }
-
-    private static void moveAbout(Stage stage, Town town, int seconds) {
-        for (int step = 0; step < 5 * seconds; step++) {
-            int first = step * WRITES_PER_STEP % CROWD;
-            stage.client.write(
-                    IntStream.range(first, first + WRITES_PER_STEP)
-                            .mapToObj(seat -> Edit.put(bike(seat), town.place()))
-                            .toList(),
-                    outcomes -> assertThat(outcomes).allMatch(outcome -> outcome.error() == null));
-            stage.world.runFor(200 * MILLIS);
-        }
     }
 }

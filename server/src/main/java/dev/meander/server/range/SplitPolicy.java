@@ -28,9 +28,15 @@ final class SplitPolicy {
     private static final int MAX_WAYS = 8;
     private static final int MAX_HOT_WAYS = 16;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
-    private static final long HOT_FOR_NANOS = 500_000_000L;
-    /** Pieces that cannot move spread only the leading. That is not worth the merges that follow a short burst. */
-    private static final long HOT_IN_PLACE_FOR_NANOS = 5_000_000_000L;
+    private static final long HOT_FOR_NANOS = 400_000_000L;
+    /** Load that has risen everywhere leaves pieces nowhere to go, and is often a burst that is over by then. */
+    private static final long LASTING_NANOS = 5_000_000_000L;
+    /** A smoothed rate stays high long after one gust, such as the steps that homes send again after a failure. */
+    private static final long STILL_NANOS = 250_000_000L;
+    /** A range that is emptier than this may be one of a crowd's pieces, which are all hot together. */
+    private static final double PIECE_FULLNESS = 0.25;
+
+    private static final int MANY = 3;
     /** Rates need this long, after a split or an election, to be worth acting on. */
     private static final long MEASURE_NANOS = 400_000_000L;
 
@@ -52,12 +58,18 @@ final class SplitPolicy {
     private long searchCount;
     private Span span;
     private long coolNanos;
+    /** The last tick that followed writes of at least half the smoothed rate. */
+    private long writtenNanos;
+
+    private long countAtTick;
     private long measuringNanos;
     private long tickNanos;
     /** Its traffic, smoothed once more. It lags by {@link #TREND_NANOS}, so the gap between the two gives the slope. */
     private Traffic earlier = Traffic.NONE;
     /** The heat that it is heading for. */
     private double forecast;
+
+    private double heat;
 
     SplitPolicy(Replica replica) {
         this.replica = replica;
@@ -85,6 +97,11 @@ final class SplitPolicy {
         return writes.perSecond();
     }
 
+    private double fullness() {
+        RangeState state = replica.state();
+        return policy().fullness(replica.kind(), (double) state.items(), (double) state.bytes());
+    }
+
     void describe(RangeLoad.Builder load, double readMicros) {
         load.setWrites((float) writes.perSecond())
                 .setReadMicros((float) readMicros)
@@ -107,11 +124,17 @@ final class SplitPolicy {
         boolean measured = isMeasured(nowNanos);
         double elapsed = (double) (nowNanos - tickNanos);
         tickNanos = nowNanos;
+        if ((double) (writeCount - countAtTick) * 1e9 >= writes.perSecond() / 2 * elapsed) {
+            writtenNanos = nowNanos;
+        }
+        countAtTick = writeCount;
         earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
-        double heat = policy().heat(now.writes(), now.readMicros());
+        heat = policy().heat(now.writes(), now.readMicros());
         double rise = isCrowded() ? Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros())) : 0;
+        boolean wasCool = forecast <= 1;
         forecast = measured && replica.kind() == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
-        if (forecast <= 1) {
+        // The tick before may be long ago, as an idle range skips them.
+        if (forecast <= 1 || wasCool) {
             coolNanos = nowNanos;
         }
     }
@@ -131,16 +154,37 @@ final class SplitPolicy {
 
     /** Where to split now; usually nowhere. */
     List<Key> choose(long nowNanos, double readMicros) {
-        RangeState state = replica.state();
-        double size = policy().fullness(replica.kind(), (double) state.items(), (double) state.bytes());
-        if (size > 1 && state.items() > 1 && replica.use(nowNanos)) {
+        double size = fullness();
+        if (size > 1 && replica.state().items() > 1 && replica.use(nowNanos)) {
             replica.services().counters().count(SPLITS_BY_SIZE);
             return cutItems(ways(size, MAX_WAYS));
         }
-        boolean movable = replica.services().map().serverCount() > Policy.COPIES;
-        return nowNanos - coolNanos < (movable ? HOT_FOR_NANOS : HOT_IN_PLACE_FOR_NANOS)
-                ? List.of()
-                : byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros);
+        long hotNanos = nowNanos - coolNanos;
+        boolean due = hotNanos >= HOT_FOR_NANOS
+                && isStillLoaded(nowNanos, readMicros)
+                && (hotNanos >= LASTING_NANOS || !isOneOfMany());
+        return due ? byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros) : List.of();
+    }
+
+    /** Whether much of the other ground that is led here is loaded too, and not far less densely. */
+    private boolean isOneOfMany() {
+        List<SplitPolicy> others = replica.replicas().overlapping(Span.GROUND).stream()
+                .filter(other -> other.id() != replica.id())
+                .flatMap(other -> other.leadership().stream())
+                .map(leader -> leader.splitPolicy)
+                .filter(other -> other.fullness() > PIECE_FULLNESS)
+                .toList();
+        long warm = others.stream().filter(other -> other.heat > Policy.WARM).count();
+        double otherHeat = others.stream().mapToDouble(other -> other.heat).sum();
+        double otherFullness =
+                others.stream().mapToDouble(SplitPolicy::fullness).sum();
+        return warm >= Math.max(MANY, others.size() / 2)
+                && heat * otherFullness < Strain.CROWD_DENSITY * otherHeat * fullness();
+    }
+
+    private boolean isStillLoaded(long nowNanos, double readMicros) {
+        return nowNanos - writtenNanos < STILL_NANOS
+                || policy().heat(0, readMicros - repeated(readMicros)) >= policy().heat(loadWrites(), 0);
     }
 
     /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */

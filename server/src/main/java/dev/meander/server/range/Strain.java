@@ -26,7 +26,7 @@ public final class Strain {
     private static final double LATE_PER_TICK = 0.1;
 
     /** A crowd's ground makes this many times as much work, for its size, as the server's other ground. */
-    private static final double CROWD_DENSITY = 4;
+    static final double CROWD_DENSITY = 4;
     /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
     private static final long CHOKED_NANOS = 150_000_000;
 
