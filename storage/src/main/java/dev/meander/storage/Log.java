@@ -18,6 +18,11 @@ final class Log {
      */
     private static final long CROWDED_INTERVAL_NANOS = 2_000_000;
 
+    /** So many bytes pay for a sync, so groups follow sooner if they fill faster. */
+    private static final int AMPLE_BYTES = 10_000;
+
+    private static final long LEAST_INTERVAL_NANOS = 700_000;
+
     private sealed interface Entry {}
 
     @SuppressWarnings("ArrayRecordComponent")
@@ -76,6 +81,7 @@ final class Log {
     }
 
     private void run() throws IOException, InterruptedException {
+        long lastStart = System.nanoTime();
         while (!reporter.stopped()) {
             List<Entry> group = new ArrayList<>();
             int bytes = 0;
@@ -93,9 +99,16 @@ final class Log {
             if (entry instanceof Barrier barrier) {
                 barrier.position.complete(end);
             } else if (group.size() > 1 || queue.peek() instanceof Batch) {
-                LockSupport.parkNanos(start + CROWDED_INTERVAL_NANOS - System.nanoTime());
+                LockSupport.parkNanos(start + intervalNanos(bytes, start - lastStart) - System.nanoTime());
             }
+            lastStart = start;
         }
+    }
+
+    /** After a group of this size that took so long to gather. */
+    static long intervalNanos(int bytes, long gatheredNanos) {
+        return Math.clamp(
+                (long) ((double) gatheredNanos * AMPLE_BYTES / bytes), LEAST_INTERVAL_NANOS, CROWDED_INTERVAL_NANOS);
     }
 
     private void commit(List<Entry> group, int bytes) throws IOException {

@@ -5,6 +5,7 @@ import dev.meander.geo.SpanSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Neighbouring runs that are to become one.
@@ -55,16 +56,18 @@ record Merge(List<Run> inputs, int level, boolean whole, long bytes) {
         return runs.stream().mapToLong(Run::bytes).sum();
     }
 
-    /** Calls {@code checkWanted}, which may throw, every so many rows. */
-    Run run(RunWriter out, Runnable checkWanted) throws IOException {
+    /** Every so many rows it tells {@code progress}, which may throw, how many bytes it has read. */
+    Run run(RunWriter out, LongConsumer progress) throws IOException {
         MergedRows rows = new MergedRows(inputs, Span.ALL);
         long count = 0;
+        long read = 0;
         for (PackedRow row = rows.next(); row != null; row = rows.next()) {
             if (!(whole && row.isDeletion())) {
                 out.add(row);
             }
-            if (++count % 4096 == 0) {
-                checkWanted.run();
+            read += row.end() - row.start;
+            if (++count % 1024 == 0) {
+                progress.accept(read);
             }
         }
         return out.finish(level, whole ? List.of() : rows.erased());

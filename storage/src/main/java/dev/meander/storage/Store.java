@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class Store implements AutoCloseable {
     private static final long PAUSE_WHEN_FULL_NANOS = 10_000_000_000L;
 
     /** The result is empty if the disk was too full. */
-    private record Merging(Merge merge, CompletableFuture<Optional<Run>> result) {}
+    private record Merging(Merge merge, MergePace pace, CompletableFuture<Optional<Run>> result) {}
 
     private final Path dir;
     private final Catalog catalog;
@@ -86,6 +87,9 @@ final class Store implements AutoCloseable {
                     runs.add(out.finish(0, net.erased.spans()));
                 }
             });
+            if (merging != null) {
+                merging.pace.runAdded(runs.getLast().bytes());
+            }
         }
         commit(checkpoint, net.records);
     }
@@ -137,17 +141,23 @@ final class Store implements AutoCloseable {
     private void start(Merge merge) {
         long id = ++lastRun;
         CompletableFuture<Optional<Run>> result = new CompletableFuture<>();
-        merging = new Merging(merge, result);
+        MergePace pace = new MergePace(MAX_RUNS / 4 - runs.size(), System.nanoTime());
+        merging = new Merging(merge, pace, result);
         mergeThread.execute(() -> reporter.guard(() -> {
             boolean written = space.unlessFull(() -> {
                 try (RunWriter out = new RunWriter(dir, id, mergeBuffer)) {
-                    result.complete(Optional.of(merge.run(out, reporter::checkRunning)));
+                    result.complete(Optional.of(merge.run(out, read -> rest(pace, read))));
                 }
             });
             if (!written) {
                 result.complete(Optional.empty());
             }
         }));
+    }
+
+    private void rest(MergePace pace, long readBytes) {
+        reporter.checkRunning();
+        LockSupport.parkNanos(pace.restNanos(readBytes, System.nanoTime()));
     }
 
     private void replace(List<Run> inputs, Run result) throws IOException {
