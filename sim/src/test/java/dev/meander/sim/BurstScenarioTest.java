@@ -35,6 +35,7 @@ class BurstScenarioTest {
 
         fleet.write(BIKES, 12, 80);
         assertThat(fleet.ranges()).isGreaterThan(RANGES);
+        fleet.stage.finish();
     }
 
     @ParameterizedTest
@@ -47,6 +48,7 @@ class BurstScenarioTest {
 
         fleet.write(BIKES_PER_RANGE, 12, 20);
         assertThat(fleet.ranges()).isGreaterThan(RANGES);
+        fleet.stage.finish();
     }
 
     @ParameterizedTest
