@@ -24,6 +24,8 @@ abstract class GroundRead<W extends Routed> extends Operation {
     private static final long MAX_SLEEP_NANOS = 1_000_000_000;
     private static final long EXCLUSION_NANOS = 200_000_000;
     private static final long BULK_HEDGE_NANOS = 25_000_000;
+    /** For how many hedge delays a read may wait at a server that is answering others. */
+    private static final int QUEUED_DELAYS = 4;
 
     /** One request in flight. */
     final class Ask {
@@ -218,6 +220,13 @@ abstract class GroundRead<W extends Routed> extends Operation {
         if (ask.timed) {
             ask.timed = false;
             cluster.hedgeDelay.observe(true);
+        }
+        // A server that is answering has only a queue, as all have after a pause of this process. Hedging that would
+        // use up the budget and lengthen the other queues.
+        long delay = cluster.hedgeDelay.nanos();
+        if (!ask.overdue && age < QUEUED_DELAYS * delay && ask.peer.silenceNanos(now) < delay / 2) {
+            ask.reviewNanos = now + delay / 2;
+            return;
         }
         ask.overdue = ask.overdue
                 || ask.peer.isDown(now)

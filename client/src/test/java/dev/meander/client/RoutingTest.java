@@ -119,6 +119,21 @@ class RoutingTest {
     }
 
     @Test
+    void aShortQueueAtAServerThatIsAnsweringIsNotHedged() {
+        AsyncClient client = cluster.client();
+        load(client, 10_000);
+        List<CompletableFuture<Answer>> calls = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            long queueNanos = i * MS / 25;
+            List.of(1, 2, 3).forEach(id -> cluster.server(id).delayNanos = queueNanos);
+            calls.add(client.search(HERE));
+            cluster.loop.runFor(1000);
+        }
+
+        assertThat(calls).allMatch(call -> cluster.loop.await(call).explain().hedges() == 0);
+    }
+
+    @Test
     void readsMadeTogetherShareAServerAndALargeBurstStillSpreads() {
         AsyncClient client = cluster.client();
 
