@@ -10,11 +10,19 @@ final class WriteLimit {
     /** Enough to fill the batches of the log. */
     private static final long LEAST = 1000;
 
+    /** Quick writes and then none for this long are a stall, as when a dead server's leases must run out. */
+    private static final int STALL_TICKS = 5;
+    /** The writes that a stall held are all slow, and may take this long to finish. */
+    private static final int CATCH_UP_TICKS = 10;
+
     private static final long NONE = Long.MAX_VALUE;
 
     private final long most;
     private long limit;
     private long quickestNanos = NONE;
+    private boolean wasQuick;
+    private int stalledTicks;
+    private int excusedTicks;
 
     WriteLimit(long most) {
         this.most = most;
@@ -30,12 +38,18 @@ final class WriteLimit {
     }
 
     void tick(long pending) {
-        if (quickestNanos <= SLOW_NANOS) {
-            limit += limit / 8;
-        } else if (quickestNanos != NONE) {
-            limit = Math.max(LEAST, Math.min(limit, pending) * 3 / 4);
+        if (quickestNanos == NONE) {
+            stalledTicks = wasQuick && pending > 0 ? stalledTicks + 1 : 0;
+        } else {
+            stalledTicks = 0;
+            wasQuick = quickestNanos <= SLOW_NANOS;
+            if (wasQuick) {
+                limit = Math.min(most, limit + limit / 8);
+            } else if (excusedTicks == 0) {
+                limit = Math.min(most, Math.max(LEAST, Math.min(limit, pending) * 3 / 4));
+            }
         }
-        limit = Math.min(limit, most);
+        excusedTicks = stalledTicks >= STALL_TICKS ? CATCH_UP_TICKS : Math.max(0, excusedTicks - 1);
         quickestNanos = NONE;
     }
 }

@@ -32,6 +32,24 @@ class WriteLimitTest {
         assertThat(limit.admits(39_999)).isTrue();
     }
 
+    @Test
+    void catchingUpAfterAStallLeavesItAloneUnlessTheQueueStands() {
+        ticks(QUICK, 1);
+        stall(20);
+        ticks(SLOW, 5);
+        assertThat(limit.admits(39_999)).isTrue();
+
+        stall(20);
+        ticks(SLOW, 1);
+        assertThat(limit.admits(7000)).isFalse();
+    }
+
+    private void stall(int ticks) {
+        for (int i = 0; i < ticks; i++) {
+            limit.tick(8000);
+        }
+    }
+
     private void ticks(long tookNanos, int count) {
         for (int i = 0; i < count; i++) {
             limit.saved(tookNanos);
