@@ -7,6 +7,9 @@ public final class Fingerprints {
 
     private int size;
 
+    @SuppressWarnings("UnusedVariable") // keeps the read in prefetch from being optimised away
+    private long sink;
+
     public Fingerprints(int expected) {
         slots = new long[4 * Integer.highestOneBit(expected + 1)];
     }
@@ -26,6 +29,11 @@ public final class Fingerprints {
 
     public boolean contains(long hash) {
         return slots[slotOf(hash)] != 0;
+    }
+
+    /** Reads where the hash would be. No branch depends on it, so several such reads wait for memory together. */
+    public void prefetch(long hash) {
+        sink ^= slots[(int) hash & (slots.length - 1)];
     }
 
     public long memoryBytes() {

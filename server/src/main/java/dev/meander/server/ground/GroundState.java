@@ -97,14 +97,12 @@ public final class GroundState implements RangeState {
         }
         StepReply.Builder reply = StepReply.newBuilder();
         List<Change> steps = command.getSteps().getStepsList();
-        if (index == null) {
-            steps.forEach(step -> reply.addResults(arriveUnseen(step, changes)));
-            return reply.setFloor(floor);
-        }
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
-        recount();
+        if (index != null) {
+            recount();
+        }
         return reply.setFloor(floor);
     }
 
@@ -116,17 +114,19 @@ public final class GroundState implements RangeState {
             names[i] = ItemName.of(step.getName());
             cells[i] = step.getArrive() ? step.getCell() : step.getOrigin();
         }
-        if (names.length > 2) {
-            index().prefetch(cells, names);
+        if (index == null) {
+            newcomers.prefetch(names);
+        } else if (names.length > 2) {
+            index.prefetch(cells, names);
         }
         for (int i = 0; i < names.length; i++) {
-            reply.addResults(step(names[i], steps.get(i), changes));
+            Change step = steps.get(i);
+            reply.addResults(index == null ? arriveUnseen(names[i], step, changes) : step(names[i], step, changes));
         }
     }
 
     /** Takes a step that does not need the rows. */
-    private Result arriveUnseen(Change step, Changes changes) {
-        ItemName name = ItemName.of(step.getName());
+    private Result arriveUnseen(ItemName name, Change step, Changes changes) {
         Key key = name.groundKey(step.getCell());
         if (!span.contains(key)) {
             return Result.NOT_HERE;

@@ -38,6 +38,15 @@ final class Newcomers {
         return step.getFresh() && step.getVersion() > newestSeen;
     }
 
+    /** Has the cache misses of taking these overlap. */
+    void prefetch(ItemName[] names) {
+        if (taken != null) {
+            for (ItemName name : names) {
+                taken.prefetch(name.hash());
+            }
+        }
+    }
+
     /** For a step that it admits. False if it has been taken before. */
     boolean take(ItemName name, Change step) {
         if (taken == null) {
