@@ -12,7 +12,7 @@ multiple of their real processor time. Such runs do not repeat exactly; all figu
 | 12 | One leader lost; the layout was logged five times, and had not ended after 88 s | not run |
 | 20 | **A new leader about every 7 s**, term 38 after 252 s, and the cluster never finished forming | One leader; formed in 126 and 161 s, layout in 268 s |
 
-The first guess, a long turn, was wrong: no task took over 65 ms. The cause was a queue of short ones. Raft's messages waited behind up to 1,000 reports, and
+The first guess, a long turn, was wrong: no task took over 81 ms. The cause was a queue of short ones. Raft's messages waited behind up to 1,000 reports, and
 each consequence added work:
 
 - A report that took 1.5 s was sent again, by way of both followers.
@@ -38,12 +38,12 @@ watching thread names any stall of the loop over 200 ms.
 Set aside without being built: serving Raft's messages first, since they also wait in the kernel and the tunnel, where we have no say; and planning on another thread, which
 shortens no queue on a machine with no core to spare.
 
-At slowness 5, with 200 million items, the layout takes 17 to 19 s at 400 servers, where it took 35, and 33 s at 1,000.
+At slowness 5, with 200 million items, the layout takes 17 to 19 s at 400 servers, where it took 35, and 33 to 37 s at 1,000.
 
 ## From 400 servers to 1,000
 
 `sim/simulate grow 400 600 200000000 5`: 25 s after 600 servers start, 9,500 moves are done and the fullest holds 1.2 times the mean. A trickle of small
-corrections goes on for over a minute. Copies there cost one slow read and few bytes, so this is a lower bound.
+corrections goes on until 118 s and 11,200 moves in another run, or 458 s at slowness 12. Copies there cost one slow read and few bytes, so this is a lower bound.
 
 `bench placement --world NATIONAL --items 200000000 --add 150` ends as well as a fresh layout on 1,000: 2.34 servers for 1 km against 2.25, and the fullest at 1.18 in both.
 It copies 82% of the data, where 60% is the least.

@@ -114,8 +114,12 @@ final class Scale {
         }
     }
 
+    private List<Town> cities() {
+        return towns.subList(0, Math.min(CITIES, towns.size()));
+    }
+
     private List<Point> inCities(int count) {
-        List<Town> cities = towns.subList(0, Math.min(CITIES, towns.size()));
+        List<Town> cities = cities();
         return Stream.generate(() -> world.pick(cities).place()).limit(count).toList();
     }
 
@@ -139,7 +143,7 @@ final class Scale {
             return status.getNodesCount() == cluster.machines.size() && status.getSettled();
         });
         describe(client, places, movesBefore);
-        query(client);
+        query(client, cities());
         out.printf("the answers held all %d items that they owed%n", cluster.history.check());
     }
 
@@ -220,7 +224,7 @@ final class Scale {
         phase("after the restart", 10);
         save(client, items);
         phase("after the import", 10);
-        query(client);
+        query(client, towns);
 
         Meter meter = new Meter(cluster);
         for (int started = 0; started < clients; started += CLIENTS_AT_A_TIME) {
@@ -235,7 +239,7 @@ final class Scale {
         zone.forEach(machine -> machine.stop(true));
         world.forgetTheDead();
         phase("a third die", 20);
-        query(client);
+        query(client, towns);
         out.printf(
                 "%d of %d writes saved; the answers held all %d items that they owed%n",
                 world.counts().get("write.saved"), items.size(), cluster.history.check());
@@ -254,10 +258,10 @@ final class Scale {
         world.forgetTheDead();
     }
 
-    private void query(SimClient client) {
+    private void query(SimClient client, List<Town> among) {
         for (int i = 0; i < 20; i++) {
             SimClient.Result result =
-                    client.readNow(Question.search(world.pick(towns).whole()));
+                    client.readNow(Question.search(world.pick(among).whole()));
             if (result.error() != null) {
                 throw new Violation("liveness", result.error().toString());
             }
