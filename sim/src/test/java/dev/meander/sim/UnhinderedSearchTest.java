@@ -29,7 +29,7 @@ class UnhinderedSearchTest {
         Key border = new Key(stage.town.whole().centre().cell(), 0);
         stage.split(border);
         stage.world.runFor(2 * SECONDS);
-        // Both halves get notes, which the merge must interleave.
+        // Both halves get notes, which the merged range must keep.
         stage.populate(BIKES);
         stage.cluster.order(Order.newBuilder()
                 .setRange(stage.cluster.rangeOf(Key.FIRST).getId())

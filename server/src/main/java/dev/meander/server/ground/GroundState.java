@@ -91,7 +91,6 @@ public final class GroundState implements RangeState {
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
         if (command.hasForget()) {
-            notes.dropUnsorted(changes);
             forget(command.getForget(), changes);
             return null;
         }
@@ -142,10 +141,6 @@ public final class GroundState implements RangeState {
 
     private Result step(ItemName name, Change step, Changes changes) {
         newcomers.saw(step);
-        if (!step.getFresh()) {
-            // Other replicas may take a fresh step without their notes, and all must store the same.
-            notes.dropUnsorted(changes);
-        }
         if (step.getArrive()) {
             Result arrival =
                     span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
@@ -266,7 +261,6 @@ public final class GroundState implements RangeState {
 
             @Override
             public void end() {
-                loadedNotes.sort();
                 loadedNotes.forEachAfter(
                         0, NotePage.ALL_LAYERS, (page, end) -> newest = Math.max(newest, page.version(end)));
                 long[] sorted = hashes.build().sorted().toArray();

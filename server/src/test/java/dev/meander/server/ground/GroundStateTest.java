@@ -83,6 +83,37 @@ class GroundStateTest {
     }
 
     @Test
+    void aMergeRewritesNoNoteAndKeepsThoseOfBothSidesUntilTheyAreForgotten() {
+        step(ground, arrive(1, 10));
+        GroundState east = (GroundState) ground.splitOff(new Key(EAST, 0), new Changes());
+        step(east, arrive(2, 100).setOrigin(WEST));
+        step(ground, arrive(2, 100).setOrigin(WEST).clearArrive());
+        step(ground, arrive(3, 10).setOrigin(EAST));
+        step(east, arrive(3, 10).setOrigin(EAST).clearArrive());
+        ground.save(new Changes());
+        east.save(new Changes());
+
+        GroundState merged = new GroundState(Span.GROUND, ground.meta(), new Counters());
+        merged.takeOver(ground, east);
+        Changes changes = new Changes();
+        merged.apply(
+                Command.newBuilder().setSteps(StepRequest.getDefaultInstance()).build(), changes);
+        merged.save(changes);
+        assertThat(changes.bytes()).isZero();
+        assertThat(merged.fetch(EAST, BIKE, 1).getNote().getVersion()).isEqualTo(3);
+
+        long mark = merged.unforgottenMark();
+        step(merged, arrive(4, 100).setOrigin(WEST));
+        step(merged, arrive(5, 10).setOrigin(EAST));
+        assertThat(merged.fetch(EAST, BIKE, 1).getNote().getVersion()).isEqualTo(5);
+        merged.apply(Command.newBuilder().setForget(mark).build(), changes);
+        List<Long> versions = new ArrayList<>();
+        merged.forEachNoteSince(0, NotePage.ALL_LAYERS, (page, end) -> versions.add(page.version(end)));
+        assertThat(versions).containsExactly(5L, 4L);
+        assertThat(merged.meta().getFloor()).isEqualTo(3);
+    }
+
+    @Test
     void notesStayWholeWhileTheRoomOfForgottenOnesIsUsedAgain() {
         long version = 1;
         step(ground, arrive(version, 10));

@@ -1,0 +1,194 @@
+package dev.meander.server.ground;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Note;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes in the order that they were made. There is no index by key: only a note at least as new as a given version ever
+ * matters, and since versions follow time, those are among the last few.
+ *
+ * <p>Each page is stored as one row at the series' key, under a name that no item can have.
+ */
+final class NoteSeries {
+    private static final int FIRST_ROOM_BYTES = 256;
+
+    record Position(NotePage page, int end) {
+        long number() {
+            return page.number(end);
+        }
+    }
+
+    final Key key;
+
+    private final List<NotePage> pages = new ArrayList<>();
+    /** The arrays of the pages last forgotten. New pages outlive young collections, which would have to copy them. */
+    private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
+
+    private long bytes;
+    private long highestVersion;
+
+    NoteSeries(Key key) {
+        this.key = key;
+    }
+
+    /** Rows come in the order of numbers. */
+    void load(byte[] row) {
+        pages.add(new NotePage(key, row));
+        grew(row.length);
+    }
+
+    boolean isEmpty() {
+        return pages.isEmpty();
+    }
+
+    long memoryBytes() {
+        return bytes + (long) spare.size() * NotePage.ROOM_BYTES;
+    }
+
+    /** The newest note at this key, if its version is at least the given one. */
+    @Nullable
+    Note newest(long cell, ItemName name, long version) {
+        if (highestVersion < version) {
+            return null;
+        }
+        for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
+            NotePage page = pages.get(i);
+            for (int end = page.highestVersion < version ? 0 : page.end(); end > 0; end = page.previous(end)) {
+                if (page.version(end) >= version && page.isAt(end, cell, name)) {
+                    return page.toWire(end);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Its number must be the highest yet. */
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon) {
+        NotePage page = lastPage(number);
+        int before = page.end();
+        page.add(number, name, step, fromLat, fromLon);
+        grew(page.end() - before);
+    }
+
+    /** Newest first, and only those whose {@link NotePage#layerBit} is among these. */
+    void forEachAfter(long number, long layerBits, ObjIntConsumer<NotePage> action) {
+        for (NotePage page : pages.reversed()) {
+            if ((page.layerBits & layerBits) == 0 && page.firstNumber > number) {
+                continue;
+            }
+            for (int end = page.end(); end > 0; end = page.previous(end)) {
+                if (page.number(end) <= number) {
+                    return;
+                }
+                if (layerBits == NotePage.ALL_LAYERS || (page.layerBit(end) & layerBits) != 0) {
+                    action.accept(page, end);
+                }
+            }
+        }
+    }
+
+    /** Returns the highest version among the notes forgotten. */
+    long forgetUpTo(long number, Changes changes) {
+        long highest = 0;
+        int gone = 0;
+        List<Position> kept = new ArrayList<>();
+        for (; gone < pages.size() && pages.get(gone).firstNumber <= number; gone++) {
+            NotePage page = pages.get(gone);
+            for (int end = page.end(); end > 0; end = page.previous(end)) {
+                if (page.number(end) <= number) {
+                    highest = Math.max(highest, page.version(end));
+                } else {
+                    kept.add(new Position(page, end));
+                }
+            }
+            bytes -= page.end();
+            changes.deleteRow(page.key, rowName(page));
+        }
+        List<NotePage> forgotten = List.copyOf(pages.subList(0, gone));
+        pages.subList(0, gone).clear();
+        if (!kept.isEmpty()) {
+            NotePage rest = newPage(kept.getLast().number());
+            kept.reversed().forEach(note -> rest.add(note.page, note.end));
+            rest.highestSoFar = rest.highestVersion;
+            bytes += rest.end();
+            pages.addFirst(rest);
+            save(rest, changes);
+        }
+        keepRoom(forgotten);
+        return highest;
+    }
+
+    /** Deletes the stored pages, and lists the notes, oldest first. The series must not be used again. */
+    List<Position> dissolve(Changes changes) {
+        pages.forEach(page -> changes.deleteRow(page.key, rowName(page)));
+        List<Position> newestFirst = new ArrayList<>();
+        forEachAfter(0, NotePage.ALL_LAYERS, (page, end) -> newestFirst.add(new Position(page, end)));
+        return newestFirst.reversed();
+    }
+
+    /** Writes the pages that have changed, which are the last ones. */
+    void save(Changes changes) {
+        for (int i = pages.size() - 1; i >= 0 && pages.get(i).unsaved; i--) {
+            save(pages.get(i), changes);
+        }
+    }
+
+    private static void save(NotePage page, Changes changes) {
+        page.unsaved = false;
+        changes.putRow(page.key, rowName(page), page.array(), 0, page.end());
+    }
+
+    /** Its number must be at least the highest yet. */
+    void copy(Position note) {
+        lastPage(note.number()).add(note.page, note.end);
+        grew(note.end - note.page.previous(note.end));
+    }
+
+    private void grew(int added) {
+        bytes += added;
+        highestVersion = Math.max(highestVersion, pages.getLast().highestVersion);
+        pages.getLast().highestSoFar = highestVersion;
+    }
+
+    /** NoteSeries of one number, which a merge can bring, share a page, so that pages have different names. */
+    private NotePage lastPage(long number) {
+        NotePage last = pages.isEmpty() ? null : pages.getLast();
+        if (last == null || (last.end() >= NotePage.FULL_BYTES && last.number(last.end()) != number)) {
+            last = newPage(number);
+            pages.add(last);
+        }
+        return last;
+    }
+
+    private NotePage newPage(long firstNumber) {
+        byte[] room =
+                spare.isEmpty() ? new byte[pages.isEmpty() ? FIRST_ROOM_BYTES : NotePage.ROOM_BYTES] : spare.remove();
+        return new NotePage(key, firstNumber, room);
+    }
+
+    /** Never more than the notes that remain, so a range that falls quiet keeps none. */
+    private void keepRoom(List<NotePage> forgotten) {
+        spare.clear();
+        for (NotePage page : forgotten) {
+            // An array with no room left may be one that the disk lent.
+            if (page.array().length == NotePage.ROOM_BYTES
+                    && page.end() < NotePage.ROOM_BYTES
+                    && spare.size() < pages.size()) {
+                spare.add(page.array());
+            }
+        }
+    }
+
+    private static byte[] rowName(NotePage page) {
+        return ByteBuffer.allocate(9).put((byte) 0).putLong(page.firstNumber).array();
+    }
+}
