@@ -1,0 +1,244 @@
+package dev.meander.server.home;
+
+import static dev.meander.server.base.Counters.Event.FLOOR_REFUSALS;
+import static dev.meander.server.base.Counters.Event.MOVES_ACROSS_RANGES;
+import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
+import static dev.meander.server.home.HomeLeader.failed;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.home.HomeLeader.Request;
+import dev.meander.server.home.HomeState.Decision;
+import dev.meander.server.home.HomeState.Pending;
+import dev.meander.wire.Change;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Place;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write of one name that is in progress, and those that wait for it: check that the ground can take it, log it,
+ * arrive, depart, acknowledge.
+ */
+final class Turn implements GroundCaller.Sender {
+    private static final int MAX_QUEUED_PER_NAME = 1000;
+    /** Longer than an election and a lease together, which is the most that one failure costs a change. */
+    private static final long STUCK_NANOS = 4_500_000_000L;
+
+    private final HomeLeader home;
+    final ItemName name;
+    final long createdNanos;
+
+    private @Nullable ArrayDeque<Request> queued;
+    /** Null when nobody waits for the outcome. */
+    private @Nullable Request request;
+
+    /** Null until it is logged. */
+    private @Nullable Pending pending;
+
+    long cell;
+    /** When it began, and later when it went to the ground. */
+    private long waitingNanos;
+
+    /** The home had no row for the name, and only this turn can give it one. */
+    boolean fresh;
+
+    private boolean proposed;
+    private boolean existed;
+    private boolean departing;
+
+    Turn(HomeLeader home, ItemName name) {
+        this.home = home;
+        this.createdNanos = home.services.loop().nanos();
+        this.name = name;
+    }
+
+    void enqueue(Request next) {
+        if (queued == null) {
+            queued = new ArrayDeque<>();
+        }
+        if (queued.size() < MAX_QUEUED_PER_NAME
+                && (!isHeld(home.services.loop().nanos()) || home.ground.hasRoomForLate())) {
+            queued.add(next);
+        } else {
+            next.reply()
+                    .accept(failed(Wire.failure(Failure.Code.OVERLOADED, "too many writes of this item are waiting")));
+        }
+    }
+
+    void begin(Request next) {
+        request = next;
+        proposed = false;
+        pending = null;
+        departing = false;
+        waitingNanos = home.services.loop().nanos();
+        Write write = next.write();
+        cell = write.getDelete() ? HomeRow.NOWHERE : Geo.cell(write.getLat(), write.getLon());
+        long origin = home.state.table().cell(name);
+        fresh = origin == HomeRow.NOWHERE && !home.state.table().has(name);
+        check(cell, () -> check(origin, () -> home.log.add(this)));
+    }
+
+    /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
+    private void check(long groundCell, Runnable then) {
+        if (groundCell == HomeRow.NOWHERE) {
+            then.run();
+            return;
+        }
+        home.ground.check(name.groundKey(groundCell), failure -> {
+            if (!home.isCurrent()) {
+                home.end();
+            } else if (failure == null) {
+                then.run();
+            } else {
+                // Not at once, or a long queue for this name would be refused by recursion.
+                home.replicas.beforeFlush(() -> refuse(failure));
+            }
+        });
+    }
+
+    private void refuse(Failure failure) {
+        if (home.isCurrent()) {
+            finish(failed(failure));
+        } else {
+            home.end();
+        }
+    }
+
+    /** The write goes into an entry, and from then on may take effect. */
+    Write propose() {
+        proposed = true;
+        return write();
+    }
+
+    Write write() {
+        return requireNonNull(request).write();
+    }
+
+    void logged(Decision decision) {
+        existed = decision.existed();
+        if (decision.pending() != null) {
+            drive(decision.pending());
+        } else {
+            home.services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
+            finish(decision.result());
+        }
+    }
+
+    void drive(Pending logged) {
+        pending = logged;
+        proposed = true;
+        waitingNanos = home.services.loop().nanos();
+        home.ground.send(stepKey(), logged.change, this);
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return home.isCurrent();
+    }
+
+    @Override
+    public void stepped(StepReply.Result result, long floor) {
+        Pending current = requireNonNull(pending);
+        switch (result) {
+            case ARRIVED -> {
+                current.arrived = true;
+                departing = true;
+                home.services.counters().count(MOVES_ACROSS_RANGES);
+                home.ground.send(
+                        stepKey(),
+                        current.change.toBuilder().clearArrive().clearValue().build(),
+                        this);
+            }
+            case BELOW_FLOOR -> {
+                home.services.counters().count(FLOOR_REFUSALS);
+                home.services.clock().observe(floor + 1);
+                home.log.renumber(this);
+            }
+            case DONE -> {
+                current.arrived = true;
+                home.log.done(place());
+                finish(current.result(existed));
+            }
+            // Only a newer leader can have gone further, and it does so only when this change is done.
+            default -> home.end();
+        }
+    }
+
+    private Key stepKey() {
+        Change change = requireNonNull(pending).change;
+        return name.groundKey(change.getArrive() && !departing ? change.getCell() : change.getOrigin());
+    }
+
+    Place place() {
+        return Place.newBuilder()
+                .setName(name.toWire())
+                .setVersion(requireNonNull(pending).change.getVersion())
+                .build();
+    }
+
+    void finish(WriteResult result) {
+        answer(result);
+        if (queued != null && !queued.isEmpty() && home.state.resident()) {
+            begin(queued.remove());
+        } else {
+            home.ended(this, queued == null ? List.of() : queued);
+        }
+    }
+
+    /** The home has another leader or span. */
+    void abandon(WriteResult misrouted) {
+        answer(
+                proposed
+                        ? failed(misrouted.getFailure().toBuilder()
+                                .setCode(Failure.Code.IN_DOUBT)
+                                .build())
+                        : misrouted);
+        answerQueued(misrouted);
+    }
+
+    void giveUpIfStuck(long nowNanos) {
+        if (pending != null && nowNanos - waitingNanos > STUCK_NANOS) {
+            String cause = home.ground.describeOwner(stepKey()) + " has yet to take an earlier change of this item";
+            answer(failed(Wire.failure(Failure.Code.IN_DOUBT, cause)));
+            answerQueued(failed(Wire.failure(Failure.Code.UNAVAILABLE, cause)));
+        }
+    }
+
+    private boolean isHeld(long nowNanos) {
+        return nowNanos - waitingNanos > GroundPace.LATE_NANOS && (pending != null || !proposed);
+    }
+
+    void reportIfHeld(long nowNanos, Consumer<Request> held) {
+        if (isHeld(nowNanos)) {
+            if (request != null) {
+                held.accept(request);
+            }
+            if (queued != null) {
+                queued.forEach(held);
+            }
+        }
+    }
+
+    private void answer(WriteResult result) {
+        Request answered = request;
+        request = null;
+        if (answered != null) {
+            answered.reply().accept(result);
+        }
+    }
+
+    private void answerQueued(WriteResult result) {
+        while (queued != null && !queued.isEmpty()) {
+            queued.remove().reply().accept(result);
+        }
+    }
+}
