@@ -22,7 +22,7 @@ final class RunWriter implements AutoCloseable {
     private static final int WRITE_BYTES = 256 << 10;
 
     /** The log's syncs wait behind whatever the device has queued, so little is queued at a time. */
-    private static final int SYNC_BYTES = 16 * WRITE_BYTES;
+    private static final int SYNC_BYTES = 4 * WRITE_BYTES;
 
     private final Path dir;
     private final long id;
