@@ -15,6 +15,7 @@ import dev.meander.transfer.ItemReader;
 import dev.meander.transfer.ItemWriter;
 import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
+import dev.meander.transfer.ReadAhead;
 import dev.meander.transfer.ReadOptions;
 import dev.meander.transfer.Report;
 import dev.meander.transfer.Row;
@@ -173,7 +174,7 @@ final class ImportCommand extends ClientCommand implements Report {
         double seconds;
         try (Progress progress = new Progress(terminal(), done, () -> size == 0 ? 0 : counted.getCount() / size)) {
             try {
-                ItemReader.read(file.toString(), counted, options(), this, sink);
+                ReadAhead.copy(rows -> ItemReader.read(file.toString(), counted, options(), this, rows), sink);
             } catch (BadFileException | IOException e) {
                 finish.run();
                 throw new IllegalArgumentException(

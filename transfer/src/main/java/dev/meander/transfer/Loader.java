@@ -8,7 +8,6 @@ import dev.meander.client.Write;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +32,10 @@ public final class Loader implements Consumer<Row> {
     private static final int MIN_BATCH_ROWS = 4000;
     private static final int MAX_BATCH_ROWS = 48_000;
     private static final int BATCH_BYTES_PER_ROW = 512;
+    /** Rows beyond those that keep a server busy only wait there, to be copied by each collection and checkpoint. */
+    private static final int WINDOW_ROWS_PER_SERVER = 10_000;
+
+    private static final int MIN_WINDOW_ROWS = 40_000;
     private static final int MAX_WINDOW_ROWS = 192_000;
 
     /**
@@ -49,15 +53,20 @@ public final class Loader implements Consumer<Row> {
         CompletableFuture<List<Outcome>> batch(List<Write> writes);
     }
 
-    private record Batch(List<Row> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
+    private record Batch(List<Queued> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
 
     private record Name(String layer, String id) {}
 
     private final List<Sender> senders;
     private final Duration patience;
     private final int batchRows;
+    private final int maxWindow;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
-    private final List<Row> filling = new ArrayList<>();
+    /** By sender. */
+    private final List<List<Queued>> filling = new ArrayList<>();
+
+    private final Sorter sorter = new Sorter(this::fill);
+    private int fillingRows;
     private int fillingBytes;
     private int window = 2;
     private long quickestNanos = Long.MAX_VALUE;
@@ -74,8 +83,11 @@ public final class Loader implements Consumer<Row> {
 
     Loader(List<Sender> senders, int servers, Duration patience) {
         this.senders = List.copyOf(senders);
+        senders.forEach(sender -> filling.add(new ArrayList<>()));
         this.patience = patience;
         this.batchRows = Math.clamp((long) ROWS_PER_SERVER * servers, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
+        this.maxWindow =
+                Math.clamp((long) WINDOW_ROWS_PER_SERVER * servers, MIN_WINDOW_ROWS, MAX_WINDOW_ROWS) / batchRows;
     }
 
     /** How long to go on retrying while nothing is saved. */
@@ -86,20 +98,13 @@ public final class Loader implements Consumer<Row> {
     /** Blocks while the window is full. Throws {@link MeanderException} once it has given up on a row. */
     @Override
     public void accept(Row row) {
-        filling.add(row);
-        fillingBytes += row.bytes();
-        int rows = batchRows * senders.size();
-        if (filling.size() == rows || fillingBytes >= BATCH_BYTES_PER_ROW * rows) {
-            sendFilling();
-            settle(window);
-        }
+        sorter.add(row);
     }
 
     /** Returns once every row is saved. */
     public void finish() {
-        if (!filling.isEmpty()) {
-            sendFilling();
-        }
+        sorter.flush();
+        sendFilling();
         settle(0);
     }
 
@@ -112,27 +117,34 @@ public final class Loader implements Consumer<Row> {
         return retried;
     }
 
-    private void sendFilling() {
-        send(filling);
-        filling.clear();
-        fillingBytes = 0;
-    }
-
-    private void send(Collection<Row> rows) {
-        for (int i = 0; i < senders.size(); i++) {
-            int sender = i;
-            List<Row> share = rows.stream()
-                    .filter(row -> Math.floorMod(row.id().hashCode(), senders.size()) == sender)
-                    .toList();
-            if (!share.isEmpty()) {
-                inFlight.add(send(share, senders.get(sender)));
-            }
+    private void fill(Queued row) {
+        share(row);
+        int rows = batchRows * senders.size();
+        if (fillingRows == rows || fillingBytes >= BATCH_BYTES_PER_ROW * rows) {
+            sendFilling();
+            settle(window);
         }
     }
 
-    private static Batch send(List<Row> rows, Sender sender) {
+    private void share(Queued row) {
+        filling.get(Math.floorMod(row.nameHash(), senders.size())).add(row);
+        fillingRows++;
+        fillingBytes += row.bytes();
+    }
+
+    private void sendFilling() {
+        for (int i = 0; i < senders.size(); i++) {
+            if (!filling.get(i).isEmpty()) {
+                inFlight.add(send(filling.set(i, new ArrayList<>()), senders.get(i)));
+            }
+        }
+        fillingRows = 0;
+        fillingBytes = 0;
+    }
+
+    private static Batch send(List<Queued> rows, Sender sender) {
         CompletableFuture<List<Outcome>> outcomes = sender.batch(
-                        rows.stream().map(Row::write).toList())
+                        rows.stream().map(Queued::write).toList())
                 .exceptionallyCompose(failure ->
                         (failure.getCause() == null ? failure : failure.getCause()) instanceof MeanderException refusal
                                 ? CompletableFuture.completedFuture(
@@ -154,7 +166,7 @@ public final class Loader implements Consumer<Row> {
             long tookNanos = System.nanoTime() - batch.sentNanos;
             quickestNanos = Math.min(quickestNanos, tookNanos);
             boolean slow = tookNanos - quickestNanos > SLOW_NANOS;
-            window = Math.clamp(window + (slow ? -1 : 1), 1, MAX_WINDOW_ROWS / batchRows);
+            window = Math.clamp(window + (slow ? -1 : 1), 1, maxWindow);
         }
     }
 
@@ -163,7 +175,7 @@ public final class Loader implements Consumer<Row> {
         long progressNanos = System.nanoTime();
         for (long pauseMillis = 10; ; pauseMillis = Math.min(1000, pauseMillis * 2)) {
             long before = saved;
-            Map<Name, Row> failed = new LinkedHashMap<>();
+            Map<Name, Queued> failed = new LinkedHashMap<>();
             MeanderException error = drain(failed);
             if (error == null || failed.isEmpty()) {
                 return;
@@ -172,7 +184,10 @@ public final class Loader implements Consumer<Row> {
                 progressNanos = System.nanoTime();
             }
             if (!isPassing(error.code()) || System.nanoTime() - progressNanos > patience.toNanos()) {
-                long line = failed.values().stream().mapToLong(Row::line).min().orElseThrow();
+                long line = Stream.concat(failed.values().stream(), sorter.held())
+                        .mapToLong(Queued::line)
+                        .min()
+                        .orElseThrow();
                 throw new MeanderException(
                         error.code(),
                         "stopped at line " + line + ": " + error.getMessage() + ". The rows before it are saved, and"
@@ -180,20 +195,21 @@ public final class Loader implements Consumer<Row> {
             }
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMillis));
             retried += failed.size();
-            send(failed.values());
+            failed.values().forEach(this::share);
+            sendFilling();
         }
     }
 
     /** Waits for every batch, keeps the failed rows that are the last of their id, and gives the worst error. */
-    private @Nullable MeanderException drain(Map<Name, Row> failed) {
+    private @Nullable MeanderException drain(Map<Name, Queued> failed) {
         MeanderException worst = null;
         long rows = 0;
         for (Batch batch = inFlight.poll(); batch != null; batch = inFlight.poll()) {
             List<Outcome> outcomes = batch.outcomes.join();
             rows += outcomes.size();
             for (int i = 0; i < outcomes.size(); i++) {
-                Row row = batch.rows.get(i);
-                Name name = new Name(row.layer(), row.id());
+                Queued row = batch.rows.get(i);
+                Name name = new Name(row.write().layer(), row.write().id());
                 failed.remove(name);
                 MeanderException error = outcomes.get(i).error();
                 if (error != null) {

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -49,7 +50,7 @@ class LoaderTest {
         Loader loader = new Loader(Collections.nCopies(senders, sender), 3, Duration.ofMinutes(1));
         Map<String, Write> expected = new HashMap<>();
         for (int line = 1; line <= 100_000; line++) {
-            Row row = row(line, "id" + (line - line % 10_000 + random.nextInt(6000)));
+            Row row = row(line, "id" + (line - line % 10_000 + random.nextInt(6000)), random.nextDouble(90));
             expected.put(row.id(), row.write());
             loader.accept(row);
         }
@@ -75,6 +76,30 @@ class LoaderTest {
                 .isInstanceOfSatisfying(
                         MeanderException.class, e -> assertThat(e.code()).isEqualTo(code));
         assertThat(loader.saved()).isEqualTo(1);
+    }
+
+    @Test
+    void rowsHeldBackForSortingCountAsNotSaved() {
+        Loader.Sender sender = writes ->
+                CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failure(ErrorCode.UNAUTHORIZED)));
+        Loader loader = new Loader(List.of(sender), 3);
+        loader.accept(row(1, "last on the curve", -90));
+        assertThatThrownBy(() -> IntStream.range(2, 2 * Sorter.CHUNK_ROWS)
+                        .forEach(line -> loader.accept(row(line, "id" + line))))
+                .hasMessageContaining("line 1:");
+    }
+
+    @Test
+    void neighboursAreSentTogether() {
+        List<String> sent = new ArrayList<>();
+        Loader.Sender sender = writes -> {
+            writes.forEach(write -> sent.add(write.id()));
+            return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), new Outcome(1, false, null)));
+        };
+        Loader loader = new Loader(List.of(sender), 3);
+        IntStream.range(0, 4).forEach(line -> loader.accept(row(line, "id" + line, line % 2 * 80)));
+        loader.finish();
+        assertThat(sent).containsExactly("id0", "id2", "id1", "id3");
     }
 
     @Test
@@ -130,7 +155,11 @@ class LoaderTest {
     }
 
     private static Row row(long line, String id) {
+        return row(line, id, 0);
+    }
+
+    private static Row row(long line, String id, double lat) {
         byte[] value = {};
-        return new Row(line, "l", id, 0, 0, value, Write.put("l", id, 0, 0, value));
+        return new Row(line, "l", id, lat, 0, value, Write.put("l", id, lat, 0, value));
     }
 }
