@@ -1,5 +1,7 @@
 package dev.meander.server.range;
 
+import java.util.function.LongSupplier;
+
 /**
  * Spaces a server's rounds of log writes and messages. A round costs a sync and a packet for each peer, however little
  * it carries. The space is the usual round trip to a peer, which grows as the network or the servers fill up, and of
@@ -28,7 +30,7 @@ final class Pacer {
     private static final double STRETCH_PER_BUSY = 8;
 
     private final long maxPaceNanos;
-    private final Syncs syncs;
+    private final LongSupplier syncNanos;
     private final Median roundTrip = new Median();
     private double meanBatchBytes;
     /** Fades, so that it is about what was logged in the last {@link #LOG_SMOOTHING_NANOS}. */
@@ -39,9 +41,9 @@ final class Pacer {
     /** How far the rounds are ahead of their pace, in rounds. */
     private double debt;
 
-    Pacer(long maxPaceNanos, Syncs syncs) {
+    Pacer(long maxPaceNanos, LongSupplier syncNanos) {
         this.maxPaceNanos = maxPaceNanos;
-        this.syncs = syncs;
+        this.syncNanos = syncNanos;
     }
 
     /** A peer has echoed a moment of this age, after holding it for a part of that. */
@@ -79,7 +81,7 @@ final class Pacer {
 
     /** Whether messages are dear enough to be saved at the price of a sync, or of relying on one follower. */
     boolean isFrugal() {
-        return roundTrip.nanos() > Math.max(DEAR_TRIP_NANOS, syncs.usualNanos());
+        return roundTrip.nanos() > Math.max(DEAR_TRIP_NANOS, syncNanos.getAsLong());
     }
 
     long roundTripNanos() {

@@ -64,7 +64,7 @@ public final class Replicas {
         this.states = states;
         this.cadence = Cadence.of(services.settings());
         this.syncs = new Syncs(services.loop(), cadence);
-        this.pacer = new Pacer(services.settings().get(Setting.PACE_MICROS) * 1000, syncs);
+        this.pacer = new Pacer(services.settings().get(Setting.PACE_MICROS) * 1000, syncs::usualNanos);
         this.rounds = new Rounds(services.loop(), new RoundOutput());
         this.witness = new Witness(this, disk, saved.node(), staleDisk);
         this.persistence = new Persistence(this, disk, saved.node());
