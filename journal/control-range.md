@@ -59,5 +59,5 @@ run and never in another, against 13 splits at f69473f. No test had noticed.
 | The demo waits 5 s before its restart | A split 3 s after the crowd arrives, but any real restart keeps the fault |
 | Log the count of items before the import with it (d263637, kept) | The same 3 s. It adds one optional stored field. |
 
-We did not foresee its price: the demo now makes about 140 splits and merges just after its restart, where it made at most 3. No call fails. We guess that replayed writes count as
-load, which the stale import used to hide; that is untested.
+We did not foresee its price: the demo then made about 140 splits and merges just after its restart, where it made at most 3. The stale import had hidden
+[a fault in judging load](write-path.md#needless-splits).

@@ -17,8 +17,8 @@ No index is needed because only a note at least as new as the asker's version ma
 search ends within the last page or two. A late step pays with a longer scan.
 
 The first draft kept forgotten notes in a partly expired page, and sorted a merged range's pages on disk when it loaded
-them. Both would have made replicas differ by when they happened to load, so forgetting now rewrites that page, and the
-sorted pages are written only with the next entry.
+them. Both would have made replicas differ by when they happened to load, so forgetting now rewrites that page. A merged
+range [leaves its pages as they are](write-path.md#merges).
 
 ## Rounds
 

@@ -119,8 +119,7 @@ the import to be flowing, and writes caused no splits by load. The run with no s
 d263637 logs the count with the import (`BulkImportTest`).
 
 Both runs after that fix showed about 140 splits and as many merges by the end of their first second, before the crowd came.
-No call failed, and the runs on e0b4255 had at most 3 splits by then. The cause is not known. An untested guess is that the import's
-writes, replayed from the log at the restart, count as load against the demo's very low `range.hot-writes`.
+No call failed, and the runs on e0b4255 had at most 3 splits by then. [The cause](write-path.md#needless-splits) was found later.
 
 ## By hand
 

@@ -39,4 +39,4 @@ the hints in fetch replies. It reads them now.
 ## Left
 
 - A merge with one side evicted still reads from disk.
-- A split or merge copies the range's notes in one step on the loop. We did not measure that or slice it.
+- A split copies the range's notes in one step on the loop. We did not slice it.

@@ -35,73 +35,79 @@ one run, so each cell is one window. CPU in µs, then write p50 / p99 in ms.
 | 1,000 | 2 | 89: 9.9 / 17.3 | 77: 11 / 21 | 82: 28 / 297 | 76: 12 / 27 |
 
 The host took 10 to 15 s of CPU from the two middle runs, and next to none from the others. We suspected the 2 ms between syncs of the
-tail. It costs 2 ms at the median and nothing at p99, and saves a fifth of the mix's CPU, so it stays. The pace is 400 µs, between the
+tail. It costs 2 ms at the median and nothing at p99, and saves a fifth of the mix's CPU, so it stays for such loads. The pace is 400 µs, between the
 two best rows. No setting gives the 83 µs of the second target at 24,000 a second.
 
 The old rule spaced syncs only after a group of three batches. With rounds 500 µs apart, groups stayed below that and a server synced
 1,400 times a second. Now any overlap counts, and it syncs 460 times.
 
+Fixed spacing is wasteful the other way once rounds and groups are full. So 2,000 bytes of log now pay for a round, which then waits only for
+the round trip, and 10,000 bytes pay for a sync, down to 0.7 ms. The peak mix logs too little for either. A ground leader also tells its followers
+when it has synced, so that they commit by their own sync: eight turns of a loop for a write, rather than ten.
+
+These were switched every 370 ms within one run, in all processes by their common clock. Median write in ms, one run a row:
+
+| Moves a second | Before | Less spacing | And followers commit |
+|---|---|---|---|
+| 35,000 on tmpfs; rounds 150 µs apart, syncs unspaced | 5.5 | 2.7 | 2.4 |
+| 35,000 on a disk; rounds 150 µs apart, syncs 1 ms | 8.5 | | 4.9 |
+| 28,000 on tmpfs, as shipped, twice, with the host taking CPU | 17.4, 15.1 | | 12.7, 10.4 |
+| 35,000 on a disk, as shipped, with the loops 90% busy | 14.5 | 13.8 | 14.1 |
+
+The loops were 2 to 15 points busier for it. With syncs 2 ms apart, committing by their own sync gained nothing, since it waits for the slower follower's.
+
 ## The tail
 
-Each slow write was matched with the stalls that it overlapped, on a busy machine with a shared disk.
+Throw-away tracing stamped each sampled write at the client, the home and the ground, and logged every long task, entry, sync and
+pause. Three servers on 6 cores, 2 million items, 35,000 moves a second. The loops are then 75 to 90% busy, so this is well over half of
+their capacity, and a stall takes as long again to drain.
 
-| Cause | Found | Done |
+| Cause | How it showed | Done |
 |---|---|---|
-| Young collections | 10-14 ms on each server every 3-6 s, and a write needs all three. What they copied was pages of notes and the rows awaiting a checkpoint. | Both reuse their arrays, which grow old. Steady pauses are 5-6 ms, and 0.5 MB/s is promoted at 22,000 moves a second. |
-| Syncs over 3 ms | Several a second. A third overlap a checkpoint, against 15% by chance. | Nothing. A run with checkpoints 5 s apart was no better, though the host disturbed it. |
-| Rounds over 3 ms | In bursts, while the heap grows. Probably the first touch of huge pages; not confirmed. | Nothing |
-| The checkpoint's work on the loop | Ticks over 2 ms are rare. | Nothing |
+| First touch of heap pages | Dozens of single entries took 5-8 ms each, for a second, on one server; p99 in such seconds was 100-130 ms. G1 was growing eden by up to 2 GB, and this hypervisor takes free pages back. With the heap touched beforehand they vanished, and p99 fell from 72 to 31 ms. | The young generation is at most a tenth of the heap. |
+| Merges of runs | All three servers rewrite their whole store at the same moment. For those 1-2 s the median write rose by half or more, on tmpfs too. | A merge works a fifth of the time while it stays ahead (`MergePace`). |
+| Syncs behind a run's | On a disk, over half of the writes above 15 ms overlapped a sync of over 2 ms. | Runs sync every 1 MB: p99 30-32 ms in three slices of one run, against 32-74 at 4 MB and 38-70 at 256 KB. |
+| Young collections | 4-7 ms, once or twice a second on each server, half copying and half scanning cards. | Nothing more. Pages of notes and rows awaiting a checkpoint already reuse their arrays, which halved the pauses. |
+| Merges of ranges | See below. | |
+| `GroundPace`, `Bursts` | They act only once a call is 50 or 150 ms late, so they start no stall. We did not run without them. | |
 
-At 22,000 moves a second, with a million items and servers on 4 cores of that busy machine, alternating. The second line includes
-that time's changes to the index, the homes and Raft.
-
-| | CPU, µs | p50, ms | p99, ms | Pauses of all three in 19 s, ms | CPU to start and load, s |
-|---|---|---|---|---|---|
-| f69473f | 97, 83, 93 | 7.4, 6.3, 7.0 | 36, 25, 27 | 503, 339, 237 | 58, 49, 44 |
-| ab53b16 | 99, 89, 95 | 6.9, 6.6, 7.0 | 19, 24, 22 | 59, 206, 106 | 55, 43, 38 |
-
-So the tail is shorter but misses its target, and a move is no cheaper. A write takes about ten turns of three loops that are each
-mostly busy, and any pause comes on top of that.
-
-With 4,000 moves in flight (`bench peers`, best round, one run each) a move cost 43 µs before and 44 to 51 after. The rounds of one
-run differ by more than that, and the compiler is still at work in the early ones.
-
-That gain did not hold at a higher rate. At 35,000 moves a second, 53acccd had a longer tail than f69473f and took up to a seventh more CPU,
-in five alternating runs of five ([figures](../docs/performance.md#moves)). We suspected the adaptive pace, but fixing it at 400 µs changed nothing.
-
-## Merges in the tail
-
-Most of that longer tail came from merges. After each run the benchmark undoes its writes, in a burst of about two seconds. A range splits once it has been
-hot for half a second, so each burst split some ten ranges, and 37 became 61 to 74. The release split none. The pieces merged 20 s later, inside
-the next run's window, and a merge holds up the writes of its right half. One run at 35,000 moves a second, with the range count as the status showed it:
-
-| Second | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
-|---|---|---|---|---|---|---|---|---|
-| Ranges | 74 | 74 | 74 | 74 | 70 | 54 | 40 | 38 |
-| p99, ms | 44 | 52 | 53 | 183 | 309 | 186 | 92 | 49 |
-
-All four runs that we watched had that shape. Any user who writes in bursts would meet it too, so we changed the server and left the benchmark alone.
-On three servers or fewer, pieces cannot move and a split only spreads the leading. There the load must now last 5 s (29f7b0d). We tried no other length.
-
-| Six runs side by side | Median CPU, µs | Median p50, ms | p99, ms |
-|---|---|---|---|
-| Before | 85 | 10.4 | 108, 163, 148, 124, 135, 651 |
-| After | 80 | 9.4 | 45, 161, 84, 84, 46, 97 |
-
-Three more runs after the change, watched by the second, kept their 37 ranges and had a p99 of 130, 25 and 47 ms.
-
-| Wrong guess | What we saw |
+| Tried | Result |
 |---|---|
-| The adaptive pace | Fixed at 400 µs, p99 was 112, 124 and 143 ms, against 311, 100 and 139. |
-| Longer collections, from `SpareArrays` | In one run each, the last 14 pauses of each server took up to 32 ms, against the release's 102. |
-| Frugal replication turning on under load | It was on in 0.8% of one server's checks, mostly during stalls. We did not run with it off. |
+| No uncommon traps (`PerMethodTrapLimit=0`), as each first merge or new client deoptimizes dozens of methods | The code is slower throughout: p50 13-17 ms against 8-11, in three runs of three. |
+| Generational Shenandoah | No pauses, but p99 24 ms against G1's 18, and 5% more CPU. With `MaxNewSize=256m` and no traps, it stalled for seconds. |
+| Four threads for collections; tenuring after one | No difference that we could see. |
+| Fetching a step's path through the tree ahead | A step still took 5.8 µs of 6.4, so the descent is not its cost. |
+| Fetching a home's row and receipts ahead | 0.45 µs of 3.3, which is 2% of a loop. Not kept. |
+| Rounds without slices | The median was 0.6 and 1.7 ms lower, but queries need them. |
 
-Three things are open:
+What is left is the loop's own work, about 25 µs for each move on each server. Half is applying, at 1.3 steps and 2.4 writes an entry.
 
-- A larger cluster still splits on a burst, since a crowd needs its pieces early, and so still pays for the merges.
-- Without merges p99 is still mostly above the release's 44 to 65 ms (112 in its first run after loading). We have not found why.
-- `GroundPace` does hold calls back during a stall, up to 1,000 times a second on one server. Whether that lengthens the stall is not measured,
-  and neither is the effect of `Bursts` or of the log's wider rule for spacing syncs.
+## Merges
+
+After each run the benchmark undoes its writes, in a burst of about two seconds. Each burst split some ten ranges, whose pieces merged 20 s later, inside
+the next run's window: p99 rose from 50 to 180-310 ms for three seconds. 29f7b0d hid that on three servers, by waiting 5 s before any split by load.
+
+| A merge cost | Now |
+|---|---|
+| Every server sorted and copied 30 s of notes on its loop, and wrote them again. | The absorbed notes stay at their key as a series of their own, until they are forgotten. |
+| The frozen range refused steps, and each home then rested for 25 ms and searched for a leader. | It keeps them until the merge, and then names the merged range (`Freeze`). |
+| A checkpoint on every server, 17-40 ms, during which the right half's writes wait | The same. Without it, a restarted server would have to commit the freeze by itself before it could replay the merge. |
+| Looking for names that both halves hold | The same: applying a merge takes about 3 ms, and 25 ms the first time in a process. |
+
+So merges are still felt. With splits forced, 24 to 36 merges under 28,000 to 35,000 moves a second gave two or three seconds with a p99 of 60 to 190 ms.
+Avoiding needless ones matters more.
+
+## Needless splits
+
+The demo split ten ranges, most of them 16 ways, just after its restart. Homes repeat the changes that they had not yet logged as done, all at once, and that
+one gust passed for lasting load in two ways. An idle range skips ticks, so its last cool moment was already half a second old. And a smoothed rate stays
+above the limit for seconds. Now the half second starts at the first hot tick, and writes must still be coming at its end. The demo made 4 and 14 such
+splits in two runs, where it made about 140.
+
+A burst on all of a server's ground leaves pieces nowhere to go, so it must last 5 s, on any number of servers. Our first test for that was density alone.
+It put off the demo's first split at the stadium from 2 s to 5 s, since a big city is dense too. Now at least three of the other ranges that the server leads, and half of them,
+must be warm as well. In `sim/simulate surge SEED 36 5000 300 5`, seeds 1 to 4, the first split came in the same second as before, and no call failed.
+With the first test, seed 1 failed 191 writes while a zone was cut off.
 
 ## Inserts
 
@@ -123,4 +129,4 @@ replication, or 6.2 where round trips are dear. Two extras were the home's:
   and a query may have returned it.
 - **Direct I/O for the log.** By [storage.md](storage.md) it would save a third of a sync's CPU, which is 2% of a server's.
 
-A leader already replicates while it syncs. Forcing followers to commit by their own sync on one machine changed nothing (162 µs both ways).
+A leader already replicates while it syncs.
