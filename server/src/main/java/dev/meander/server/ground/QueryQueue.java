@@ -9,10 +9,10 @@ import dev.meander.server.base.Caller;
 import dev.meander.server.base.Rate;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
-import dev.meander.server.range.Strain;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +59,11 @@ public final class QueryQueue {
     private final Lane small = new Lane();
     private final Lane crowd = new Lane();
     private final Lane pages = new Lane();
-    private final Strain strain;
+    private final DoubleSupplier crowdShare;
+    private final DoubleSupplier busy;
     private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
     private final Rate busyNanos;
-    /** While this is positive, a page runs even though small reads are waiting. */
+    /** While this exceeds a slice, pages run even though small reads keep coming. */
     private long pageCreditNanos;
 
     private boolean scheduled;
@@ -70,11 +71,16 @@ public final class QueryQueue {
     private boolean unparkScheduled;
 
     public QueryQueue(Services services, Replicas replicas) {
+        this(services, replicas.strain::crowdShare, replicas.strain::busy);
+        replicas.onLoaded(this::unpark);
+    }
+
+    QueryQueue(Services services, DoubleSupplier crowdShare, DoubleSupplier busy) {
         this.services = services;
         this.loop = services.loop();
-        this.strain = replicas.strain;
+        this.crowdShare = crowdShare;
+        this.busy = busy;
         this.busyNanos = new Rate(loop.nanos());
-        replicas.onLoaded(this::unpark);
     }
 
     public void submit(Read read, Caller caller) {
@@ -83,11 +89,11 @@ public final class QueryQueue {
 
     /** Whether it is worth finding out which reads are a crowd's. */
     boolean isPressed() {
-        return strain.crowdShare() < 1 || small.ready.size() + crowd.ready.size() > SHORT_QUEUE;
+        return crowdShare.getAsDouble() < 1 || small.ready.size() + crowd.ready.size() > SHORT_QUEUE;
     }
 
     void submitForCrowd(Read read, Caller caller) {
-        if (strain.crowdShare() < 1 && loop.random().nextDouble() > strain.crowdShare()) {
+        if (crowdShare.getAsDouble() < 1 && loop.random().nextDouble() > crowdShare.getAsDouble()) {
             refuse(caller);
         } else {
             submit(read, caller, crowd);
@@ -127,7 +133,7 @@ public final class QueryQueue {
     }
 
     boolean hasRoomForLargeAnswer(long nowNanos) {
-        return strain.crowdShare() >= 1
+        return crowdShare.getAsDouble() >= 1
                 && !small.isBehind(nowNanos, MAX_BACKLOG_NANOS / 2)
                 && !crowd.isBehind(nowNanos, MAX_BACKLOG_NANOS / 2)
                 && !pages.isBehind(nowNanos, MAX_BACKLOG_NANOS / 4);
@@ -140,7 +146,7 @@ public final class QueryQueue {
 
     /** How busy the server is, 0 to 100, by which clients choose among replicas. */
     int load() {
-        return Math.max(readLoad(), (int) (100 * strain.busy()));
+        return Math.max(readLoad(), (int) (100 * busy.getAsDouble()));
     }
 
     /** The share of its time that the loop spends on reads, 0 to 100. */
@@ -194,14 +200,15 @@ public final class QueryQueue {
         long now = start;
         // As long as the other work that it waited for: under overload that grows, and would starve a fixed slice.
         long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, MAX_SLICE_NANOS);
+        boolean hadSmallReads = hasSmallReads();
         while (hasSmallReads() && now - start < slice) {
             now = small.ready.isEmpty() ? now : run(small.ready.remove(), now);
             now = crowd.ready.isEmpty() ? now : run(crowd.ready.remove(), now);
         }
         pageCreditNanos = pages.ready.isEmpty() ? 0 : pageCreditNanos + (now - start) / SMALL_TIME_PER_PAGE_TIME;
         // With no credit, one page only: small reads may have arrived meanwhile.
-        boolean spare = !hasSmallReads();
-        while (!pages.ready.isEmpty() && (spare || pageCreditNanos > 0)) {
+        boolean spare = !hadSmallReads;
+        while (!pages.ready.isEmpty() && (spare || pageCreditNanos > SLICE_NANOS)) {
             long end = run(pages.ready.remove(), now);
             pageCreditNanos = Math.max(spare ? 0 : -MAX_SLICE_NANOS, pageCreditNanos - (end - now));
             spare = false;
@@ -209,6 +216,12 @@ public final class QueryQueue {
         }
         busyNanos.add((double) (now - start));
         scheduled = false;
+        if (hadSmallReads && !hasSmallReads() && !pages.ready.isEmpty()) {
+            // A timer runs only once the replies have been written, where a task might keep them for a whole page.
+            scheduled = true;
+            scheduledNanos = now;
+            loop.schedule(0, this::runSlice);
+        }
         runSoon();
     }
 

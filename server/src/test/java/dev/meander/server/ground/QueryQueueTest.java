@@ -1,0 +1,114 @@
+package dev.meander.server.ground;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.Services;
+import dev.meander.server.base.VersionClock;
+import dev.meander.wire.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class QueryQueueTest {
+    private final Host host = new Host();
+    private final VersionClock clock = new VersionClock(host);
+    private final Caller caller = new Caller(host, 1, 1, clock);
+    private final QueryQueue queue =
+            new QueryQueue(new Services(1, host, null, null, null, clock, new Counters()), () -> 1, () -> 0);
+    private final List<String> events = new ArrayList<>();
+
+    @Test
+    void smallRepliesAreWrittenBeforeTheNextPageIsBegun() {
+        queue.submitPage(read("page", 250), caller);
+        queue.submit(read("small", 20), caller);
+
+        host.pass();
+        assertThat(events).containsExactly("small");
+        host.pass();
+        assertThat(events).containsExactly("small", "page");
+    }
+
+    @Test
+    void pagesKeepAFifthOfTheTimeWhenEveryPassBringsSmallReads() {
+        for (int i = 0; i < 100; i++) {
+            queue.submitPage(read("page", 250), caller);
+        }
+
+        for (int i = 0; i < 500; i++) {
+            queue.submit(read("small", 100), caller);
+            host.pass();
+        }
+
+        assertThat(events).filteredOn("page"::equals).hasSizeBetween(45, 50);
+    }
+
+    private QueryQueue.Read read(String name, long micros) {
+        return (_, _, _) -> {
+            events.add(name);
+            host.now += 1000 * micros;
+            return Message.newBuilder();
+        };
+    }
+
+    private static final class Host implements Loop, Link {
+        private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+        private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+        long now;
+
+        /** As in the real loop, replies are written at the end, and only a timer is sure to wait for that. */
+        void pass() {
+            deferred.addAll(timers);
+            timers.clear();
+            while (!deferred.isEmpty()) {
+                deferred.remove().run();
+            }
+        }
+
+        @Override
+        public long nanos() {
+            return now;
+        }
+
+        @Override
+        public long wallMicros() {
+            return 0;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            deferred.add(task);
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable task) {
+            timers.add(task);
+        }
+
+        @Override
+        public void send(Message message) {}
+
+        @Override
+        public boolean writable() {
+            return true;
+        }
+
+        @Override
+        public Access access() {
+            return Access.READ;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
