@@ -33,6 +33,8 @@ final class Rounds {
     private boolean scheduled;
     private long beganNanos;
     private long sliceEndNanos;
+    /** Since when the next slice has been waiting for the loop. */
+    private long readyNanos;
 
     Rounds(Loop loop, Output output) {
         this.loop = loop;
@@ -58,7 +60,9 @@ final class Rounds {
     void beginSoon() {
         if (!scheduled) {
             scheduled = true;
-            long wait = output.waitNanos(loop.nanos());
+            long now = loop.nanos();
+            long wait = output.waitNanos(now);
+            readyNanos = now + Math.max(0, wait);
             if (wait > 0) {
                 loop.schedule(wait, this::begin);
             } else {
@@ -74,7 +78,9 @@ final class Rounds {
     }
 
     private void runSlice() {
-        sliceEndNanos = loop.nanos() + SLICE_NANOS;
+        long now = loop.nanos();
+        // On a saturated server a fixed slice would get next to none of the time, and its ranges would stall.
+        sliceEndNanos = now + Math.max(SLICE_NANOS, now - readyNanos);
         while (runNext()) {
             if (isSliceOver() && !isIdle()) {
                 giveWay();
@@ -111,6 +117,7 @@ final class Rounds {
             }
             output.send(now);
         }
+        readyNanos = loop.nanos();
         loop.execute(this::runSlice);
     }
 }

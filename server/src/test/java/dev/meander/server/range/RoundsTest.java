@@ -60,6 +60,25 @@ class RoundsTest {
         assertThat(events).filteredOn("sent"::equals).hasSizeBetween(5, 6);
     }
 
+    @Test
+    void aSaturatedLoopGivesTheWorkAsMuchTimeAsItsInput() {
+        repeat(100);
+        readInput();
+
+        host.run();
+
+        assertThat(events).filteredOn("input"::equals).hasSizeBetween(4, 7);
+    }
+
+    private void readInput() {
+        host.execute(() -> {
+            work("input", 20 * MS).run();
+            if (!host.deferred.isEmpty()) {
+                readInput();
+            }
+        });
+    }
+
     private void repeat(int times) {
         if (times > 0) {
             rounds.addTask(() -> {
