@@ -1,5 +1,7 @@
 # The layout of a block: columns in one reused array
 
+Headers and ids have since been [packed](packs.md), which also has later figures.
+
 ## The problem
 
 Until f69473f a block held whole rows back to back, with each key and a rounded position repeated in columns. Three things were wrong:
@@ -75,7 +77,7 @@ on a pile of 200,000.
 
 ## What limits it now
 
-We expected the servers' cost to fall as the index's did, by four. It fell by a third. A large answer now costs what its 40 bytes an item
+As it stood before [packs](packs.md). We expected the servers' cost to fall as the index's did, by four. It fell by a third. A large answer now costs what its 40 bytes an item
 cost to move: a third of the profile is the kernel's send (half of that in zeroing new pages), a fifth is fetching the blocks from
 memory, and a quarter is the two copies and the checksum. Only fewer bytes would change that, which means leaving out versions or packing
 positions, at the client's expense. For ten results, a quarter is waiting for the tree's nodes and blocks, and about half is the request itself.

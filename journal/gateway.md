@@ -40,6 +40,18 @@ The target is met in the first and missed in the second. Two causes are likely, 
 load, as the first row shows. And with more cores there are more gateway threads, each of which sleeps between requests and shares fewer system calls.
 Once it is warm, sockets are about 40% of the gateway's time and encoding a third.
 
+With [packs](packs.md), and a table for the whole parts of doubles, a branchless last digit and labels written as words, encoding 100 items without
+values went from 20 µs to 14 at best, and by a tenth at the median of a busy machine. End to end the gain is within the noise. On an idle 32-vCPU machine, with three gateway threads, three runs each in turn of
+`--cores 16-21 --trials circle-100-single --duration 1.5 --rounds 8`:
+
+| | HTTP, gateway + servers | Redis, not pipelined | Redis, pipelined, on other cores |
+|---|---|---|---|
+| 2ea3eeb | 103, 119, 115 | 120, 133, 125 | 107, 126, 115 |
+| 3f0f9ab | 105, 99, 115 | 119, 120, 132 | 110, 115, 115 |
+
+So HTTP costs 12% to 17% less than Redis like for like, and from the same to 14% less than pipelined Redis. It takes five rounds to warm up. The gateway's
+largest costs are the kernel's write of 12 KB with the caller's wake-up (28%) and the text (31%).
+
 ## What calls cost
 
 `GatewayTimings` (in launch's tests): a million items spread evenly, 128-byte values, three servers, a gateway of four threads, 32
