@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.routing.LeaderSearch;
+import dev.meander.client.routing.Peer;
 import dev.meander.geo.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +36,13 @@ final class PendingWrite {
     /** Its last attempt was refused as overloaded. */
     boolean overloaded;
 
-    /** How often it has been refused so, and when it may be sent again. */
-    int overloads;
+    /** The server that has just turned it away, though it leads its home. */
+    @Nullable
+    Peer refusedBy;
 
-    long notBeforeNanos;
+    /** A server that fell silent with an attempt, which it may yet answer. A second would only wait behind that. */
+    @Nullable
+    Peer heldBy;
 
     /** It has been sent alone, to find its home's leader. */
     boolean scout;
@@ -49,6 +53,8 @@ final class PendingWrite {
     /** Set once a server has called it unavailable: it then tries each replica by itself. */
     @Nullable
     LeaderSearch tour;
+    /** One such tour has ended without a word from the leader. */
+    boolean toured;
     /** Earlier puts of the same name that this one stands for, oldest first. */
     List<PendingWrite> superseded = List.of();
 

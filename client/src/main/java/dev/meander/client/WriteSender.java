@@ -105,6 +105,7 @@ final class WriteSender {
 
     private void recall(Request request, String reason) {
         replied(request, Wire.failed(Failure.Code.IN_DOUBT, reason).build());
+        request.writes.forEach(pending -> pending.heldBy = request.peer);
     }
 
     private void send(Peer peer, Outbox outbox) {
@@ -135,6 +136,8 @@ final class WriteSender {
             boolean overloaded = !results.isEmpty()
                     && results.get(results.size() - 1).getFailure().getCode() == Failure.Code.OVERLOADED;
             request.outbox.bulk.replied(request.bytes, cluster.loop.nanos() - request.sentNanos, overloaded);
+        } else {
+            request.writes.forEach(pending -> pending.heldBy = null);
         }
         boolean itemized = results.size() == request.writes.size();
         WriteResult common = itemized ? WriteResult.getDefaultInstance() : failed(reply);

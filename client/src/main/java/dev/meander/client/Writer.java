@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each write to the leader of its home, and decides its outcome. A released write is in exactly one place: ready,
- * delayed, in its home's lane, or with the sender.
+ * delayed, among the resends, in its home's lane, or with the sender.
  */
 final class Writer {
     private static final long TICK_NANOS = 25_000_000;
@@ -27,18 +27,15 @@ final class Writer {
     /** After this long without a write, a lane's refusals say nothing about who leads now. */
     private static final long STALE_ROUND_NANOS = 1_000_000_000;
 
-    private static final int MAX_OVERLOAD_DOUBLINGS = 4;
     private static final int MAX_IDLE_LANES = 16_384;
 
     /** The writes for one home range, which share the search for its leader. */
     private final class Lane {
-        final ArrayDeque<PendingWrite> queue = new ArrayDeque<>(4);
+        final WriteQueue queue = new WriteQueue();
         final LeaderSearch search = new LeaderSearch(cluster.peers);
         Route route;
         long notBeforeNanos;
         long filedNanos;
-        /** No queued write's deadline is earlier. */
-        long dueNanos;
         /** The last round found no leader, so single writes look for one: all of them would swamp the replicas. */
         boolean leaderless;
 
@@ -51,6 +48,7 @@ final class Writer {
     private final ClientOptions options;
     private final WriteOrder order = new WriteOrder(this::release);
     private final WriteSender sender;
+    private final Resends resends;
     private final ArrayDeque<PendingWrite> ready = new ArrayDeque<>();
     private final List<PendingWrite> delayed = new ArrayList<>();
     private final Map<Long, Lane> lanes = new LinkedHashMap<>();
@@ -64,6 +62,7 @@ final class Writer {
         this.cluster = cluster;
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
+        this.resends = new Resends(cluster.loop);
     }
 
     /** False, with nothing done, if too many writes are waiting. */
@@ -86,7 +85,8 @@ final class Writer {
         sender.recallAll(AsyncClient.CLOSED);
         ready.addAll(delayed);
         delayed.clear();
-        waitingLanes.forEach(this::empty);
+        resends.releaseAll(ready::add);
+        waitingLanes.forEach(lane -> lane.queue.takeAll(ready::add));
         flush();
     }
 
@@ -110,31 +110,14 @@ final class Writer {
         ready.addAll(delayed);
         delayed.clear();
         long now = cluster.loop.nanos();
-        for (Lane lane : waitingLanes) {
-            if (lane.dueNanos <= now) {
-                takeLate(lane, now);
-            }
-        }
+        resends.release(now, ready::add);
+        waitingLanes.forEach(lane -> lane.queue.takeLate(now, ready::add));
         flush();
         ticking = !order.isEmpty();
         if (ticking) {
             cluster.loop.schedule(TICK_NANOS, this::tick);
         } else if (lanes.size() > MAX_IDLE_LANES) {
             lanes.clear();
-        }
-    }
-
-    /** A write that is tried again queues behind newer ones, so the late ones can be anywhere. */
-    private void takeLate(Lane lane, long now) {
-        lane.dueNanos = Long.MAX_VALUE;
-        for (int left = lane.queue.size(); left > 0; left--) {
-            PendingWrite pending = lane.queue.remove();
-            if (pending.deadlineNanos <= now) {
-                ready.add(pending);
-            } else {
-                lane.queue.add(pending);
-                lane.dueNanos = Math.min(lane.dueNanos, pending.deadlineNanos);
-            }
         }
     }
 
@@ -160,8 +143,6 @@ final class Writer {
             order.fail(pending, ErrorCode.UNAVAILABLE, AsyncClient.CLOSED);
         } else if (pending.deadlineNanos <= now) {
             expire(pending, route, now);
-        } else if (now < pending.notBeforeNanos) {
-            delayed.add(pending);
         } else if (route == null) {
             if (cluster.isHopeless(null)) {
                 refuse(pending, cluster.unavailable(null, ""));
@@ -180,7 +161,6 @@ final class Writer {
                 waitingLanes.add(lane);
             }
             lane.queue.add(pending);
-            lane.dueNanos = Math.min(lane.dueNanos, pending.deadlineNanos);
         }
     }
 
@@ -199,9 +179,9 @@ final class Writer {
         if (lane.queue.isEmpty() || now < lane.notBeforeNanos) {
             return lane.queue.isEmpty();
         }
-        Route route = cluster.map.route(lane.queue.element().homeKey());
+        Route route = cluster.map.route(lane.queue.first().homeKey());
         if (route == null || route.range().getId() != lane.route.range().getId()) {
-            empty(lane);
+            lane.queue.takeAll(ready::add);
             return true;
         }
         lane.route = route;
@@ -209,11 +189,14 @@ final class Writer {
         if (peer == null) {
             endRound(lane, now);
         } else if (isFresh(peer, now)) {
-            for (PendingWrite pending; (pending = lane.queue.peek()) != null; lane.queue.remove()) {
+            for (; !lane.queue.isEmpty(); lane.queue.remove()) {
+                PendingWrite pending = lane.queue.first();
                 if (pending.done
                         || pending.deadlineNanos <= now
                         || !route.span().contains(pending.homeKey())) {
                     ready.add(pending);
+                } else if (peer.equals(pending.heldBy)) {
+                    delayed.add(pending);
                 } else if (!sender.offer(peer, pending)) {
                     break;
                 } else if (lane.leaderless) {
@@ -224,11 +207,6 @@ final class Writer {
             }
         }
         return lane.queue.isEmpty();
-    }
-
-    private void empty(Lane lane) {
-        ready.addAll(lane.queue);
-        lane.queue.clear();
     }
 
     /** A write sent to a server that has just died or frozen would be in doubt, when it could have been refused. */
@@ -255,9 +233,7 @@ final class Writer {
             // Later writes get their own round at once, and with it a quick answer.
             lane.notBeforeNanos = now;
             Failure failure = cluster.unavailable(lane.route, "");
-            for (PendingWrite pending; (pending = lane.queue.poll()) != null; ) {
-                refuse(pending, failure);
-            }
+            lane.queue.takeAll(pending -> refuse(pending, failure));
         }
     }
 
@@ -266,7 +242,12 @@ final class Writer {
         Peer peer = tour.next(route, now);
         if (peer == null) {
             pending.tour = null;
-            refuse(pending, Wire.failure(Failure.Code.UNAVAILABLE, pending.refusal));
+            if (tour.missedLeader() && !pending.toured) {
+                pending.toured = true;
+                resend(pending);
+            } else {
+                refuse(pending, Wire.failure(Failure.Code.UNAVAILABLE, pending.refusal));
+            }
         } else if (!isFresh(peer, now) || !sender.offer(peer, pending)) {
             delayed.add(pending);
         }
@@ -276,9 +257,18 @@ final class Writer {
     private void refuse(PendingWrite pending, Failure failure) {
         if (pending.inDoubt) {
             pending.refusal = failure.getMessage();
-            delayed.add(pending);
+            resend(pending);
         } else {
             order.finish(pending, new Outcome(0, false, MeanderException.of(failure)));
+        }
+    }
+
+    private void resend(PendingWrite pending) {
+        if (pending.refusedBy == null) {
+            delayed.add(pending);
+        } else {
+            resends.add(pending.refusedBy, pending);
+            pending.refusedBy = null;
         }
     }
 
@@ -300,6 +290,7 @@ final class Writer {
         }
         if (!result.hasFailure()) {
             cluster.outages.served(pending.homeKey());
+            resends.saved(peer);
             order.finish(pending, new Outcome(result.getVersion(), result.getExisted(), null));
             return;
         }
@@ -314,6 +305,7 @@ final class Writer {
             case UNAVAILABLE -> {
                 if (pending.tour == null) {
                     pending.tour = new LeaderSearch(cluster.peers);
+                    pending.refusedBy = peer;
                 }
                 misrouted(pending, peer, failure);
             }
@@ -327,10 +319,9 @@ final class Writer {
             }
             case NOT_SENT -> delayed.add(pending);
             case OVERLOADED -> {
+                pending.refusedBy = peer;
                 if (pending.caller.isBulk()) {
-                    long wait = TICK_NANOS << Math.min(pending.overloads++, MAX_OVERLOAD_DOUBLINGS);
-                    pending.notBeforeNanos = cluster.loop.nanos() + wait - TICK_NANOS;
-                    delayed.add(pending);
+                    resend(pending);
                 } else {
                     refuse(pending, failure);
                 }

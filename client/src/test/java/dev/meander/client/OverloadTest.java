@@ -145,6 +145,34 @@ class OverloadTest {
         assertThat(writesReceived()).isBetween(5, 10);
     }
 
+    @Test
+    void aServerThatSavesNothingIsSentLittleOfALargeBatchAgain() {
+        AsyncClient client = cluster.client(options -> options.withTimeout(Duration.ofSeconds(2)));
+        List.of(1, 2, 3).forEach(id -> cluster.server(id).refuse(WRITE, Failure.Code.OVERLOADED, 1000));
+        List<Write> batch = IntStream.range(0, 2000)
+                .mapToObj(i -> Write.delete("a", "id" + i))
+                .toList();
+
+        List<Outcome> outcomes = cluster.loop.await(client.batch(batch));
+
+        assertThat(outcomes).allMatch(outcome -> outcome.error().code() == ErrorCode.OVERLOADED);
+        assertThat(writesReceived()).isLessThan(batch.size() + 300);
+    }
+
+    @Test
+    void aRefusedBatchGoesThroughQuicklyOnceItsServerSavesAgain() {
+        AsyncClient client = cluster.client();
+        cluster.server(1).refuse(WRITE, Failure.Code.OVERLOADED, 5);
+        List<Write> batch = IntStream.range(0, 2000)
+                .mapToObj(i -> Write.delete("a", "id" + i))
+                .toList();
+        long began = cluster.loop.nanos();
+
+        assertThat(cluster.loop.await(client.batch(batch))).allMatch(Outcome::saved);
+
+        assertThat(cluster.loop.nanos() - began).isLessThan(SECOND);
+    }
+
     private int writesReceived() {
         return cluster.received(WRITE).stream()
                 .mapToInt(request -> request.getWrite().getWritesCount())

@@ -62,6 +62,7 @@ public final class Node {
     private final StepService steps;
     private final WriteService writes;
     private final LocateService locator;
+    private final Relay relay;
     private boolean stopped;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
@@ -89,7 +90,8 @@ public final class Node {
         this.steps = new StepService(shared, replicas);
         this.writes = new WriteService(shared, replicas, steps, reads::isCrowdedOut);
         this.locator = new LocateService(replicas, reads);
-        this.host = new NodeHost(config, shared, replicas, stopping);
+        this.relay = new Relay(shared, network);
+        this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         this.cluster = new ClusterService(host);
     }
 
@@ -155,6 +157,7 @@ public final class Node {
         replicas.tick();
         writes.tick(loop.nanos());
         reads.tick(loop.nanos());
+        relay.tick(loop.nanos());
         cluster.tick();
     }
 
@@ -169,6 +172,8 @@ public final class Node {
             reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster"));
         } else if (host.cluster() == 0 && !message.hasControl()) {
             reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster"));
+        } else if (message.getRelayTo() != 0) {
+            relay.pass(message, reply);
         } else {
             dispatch(message, reply);
         }

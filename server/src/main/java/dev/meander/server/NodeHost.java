@@ -8,12 +8,14 @@ import dev.meander.server.base.Services;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.control.ControlState;
+import dev.meander.server.home.WriteService;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Command;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Order;
+import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.List;
@@ -25,12 +27,22 @@ final class NodeHost implements Host {
     private final NodeConfig config;
     private final Services services;
     private final Replicas replicas;
+    private final WriteService writes;
+    private final Relay relay;
     private final Node.Owner owner;
 
-    NodeHost(NodeConfig config, Services services, Replicas replicas, Node.Owner owner) {
+    NodeHost(
+            NodeConfig config,
+            Services services,
+            Replicas replicas,
+            WriteService writes,
+            Relay relay,
+            Node.Owner owner) {
         this.config = config;
         this.services = services;
         this.replicas = replicas;
+        this.writes = writes;
+        this.relay = relay;
         this.owner = owner;
     }
 
@@ -103,6 +115,11 @@ final class NodeHost implements Host {
     @Override
     public double speed() {
         return replicas.strain.speed();
+    }
+
+    @Override
+    public void addBrokenLinks(Report.Builder report) {
+        report.addAllDetoured(writes.detoured()).addAllRelayedTo(relay.servedForClients());
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.meander.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,7 +41,8 @@ record Profile(
 
     static Profile draw(World world) {
         double faultShare = world.pick(List.of(0.0, 0.1, 0.1, 0.2, 0.2, 0.2, 0.3, 0.3, 0.5, 0.8));
-        List<Fault> faults = new ArrayList<>(some(world, Fault.values(), faultShare));
+        Fault[] drawn = EnumSet.complementOf(EnumSet.of(Fault.FRAYED_LINKS)).toArray(Fault[]::new);
+        List<Fault> faults = new ArrayList<>(some(world, drawn, faultShare));
         if (faults.contains(Fault.AMBUSH) || world.chance(faultShare)) {
             faults.addAll(Collections.nCopies(3, Fault.AMBUSH));
         }

@@ -7,6 +7,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.cluster.Aftermath;
+import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
@@ -85,6 +86,7 @@ public final class Simulation {
         Meddler meddler = new Meddler(cluster, profile.orders(), workload::groundKey, profile.orderGapNanos());
         Nemesis nemesis = new Nemesis(cluster, meddler, workload.towns(), profile.longestFaultNanos());
         LeaseCheck leases = new LeaseCheck(cluster);
+        boolean frayed = !calm && world.chance(0.3);
         leases.start();
         workload.start();
         meddler.start();
@@ -93,6 +95,9 @@ public final class Simulation {
             if (!calm) {
                 nemesis.inject(world.pick(profile.faults()));
             }
+            if (frayed && world.chance(0.3)) {
+                nemesis.inject(Fault.FRAYED_LINKS);
+            }
         }
         world.runFor(world.between(MILLIS, profile.faultGapNanos()));
         workload.stop();
@@ -100,7 +105,7 @@ public final class Simulation {
         nemesis.repairAll();
         leases.stop();
         world.trace(() -> "FAULTS END");
-        new Aftermath(cluster, routing).check(workload.towns());
+        new Aftermath(cluster, routing).check(workload.towns(), frayed);
     }
 
     private ClientOptions bend(ClientOptions options, boolean calm) {

@@ -210,8 +210,8 @@ final class Surge {
                 index -> cluster.machines.get(index).computer.processor.spentNanos();
         List<Long> before =
                 IntStream.range(0, cluster.machines.size()).mapToObj(spent).toList();
-        long moves = -total("replica_moves");
-        long elections = -total("elections_won");
+        long moves = -cluster.total("replica_moves");
+        long elections = -cluster.total("elections_won");
         world.runFor(SECONDS);
         List<Long> busy = new ArrayList<>();
         for (int i = 0; i < before.size(); i++) {
@@ -221,8 +221,8 @@ final class Surge {
         return "  %6d %5d %9d  %7d %7d  %10.0f %3d %4d"
                 .formatted(
                         cell.size(),
-                        moves + total("replica_moves"),
-                        elections + total("elections_won"),
+                        moves + cluster.total("replica_moves"),
+                        elections + cluster.total("elections_won"),
                         cell.stream()
                                 .flatMap(range -> cluster.holders(range).stream())
                                 .distinct()
@@ -239,12 +239,6 @@ final class Surge {
         return machine.ranges().stream()
                 .anyMatch(
                         local -> local.leading() && ranges.contains(local.hint().getRange()));
-    }
-
-    private long total(String counter) {
-        return cluster.running().stream()
-                .mapToLong(machine -> machine.node().counters().getOrDefault(counter, 0L))
-                .sum();
     }
 
     /** Three in four want the nearest few; the rest want a circle, which at the stadium meets most of its pieces. */

@@ -17,6 +17,7 @@ class SimulationTest {
     private static final int SEEDS = Integer.getInteger(
             "sim.seeds", Math.clamp(30L * Runtime.getRuntime().availableProcessors(), 60, FULL_RUN));
     private static final List<String> RARE_PATHS = List.of(
+            "calls_relayed",
             "changes_resumed",
             "check.items-owed",
             "check.routing",
@@ -39,6 +40,7 @@ class SimulationTest {
             "writes_repeated");
     private static final List<String> RAREST_PATHS = List.of(
             "check.other-ground-serves",
+            "detours",
             "floor_refusals",
             "queries_waited",
             "ranges_evicted",

@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One round of looking for a home's leader: the one that the map names, then each other voter. */
+/** One round of looking for a home's leader: the one that the map names, then each other voter. A leader that this client cannot reach is asked through a server that can. */
 public final class LeaderSearch {
     private final Peers peers;
     private final List<Peer> tried = new ArrayList<>(0);
     private long term;
+    private boolean leaderDown;
 
     public LeaderSearch(Peers peers) {
         this.peers = peers;
@@ -27,6 +28,10 @@ public final class LeaderSearch {
                 continue;
             }
             boolean leads = peer.server.getId() == route.hint().getLeader();
+            if (leads && peer.isDown(now)) {
+                peer = around(peer, members, now);
+                leaderDown = peer.isDown(now);
+            }
             if (leads && route.hint().getTerm() > term) {
                 term = route.hint().getTerm();
                 tried.remove(peer);
@@ -48,7 +53,35 @@ public final class LeaderSearch {
         }
     }
 
+    /** Whether the leader was passed over, to which a detour may yet be found. */
+    public boolean missedLeader() {
+        return leaderDown;
+    }
+
     public void restart() {
         tried.clear();
+    }
+
+    /** A detour to the leader that works, or else the leader as it is. One that has died answers by no detour. */
+    private Peer around(Peer leader, Members members, long now) {
+        peers.probe(leader);
+        List<Peer> relays = new ArrayList<>();
+        for (long voter : members.getVotersList()) {
+            Peer peer = peers.ofReplica(voter);
+            if (peer != null && !peer.isDown(now)) {
+                relays.add(peer);
+            }
+        }
+        for (Peer detour : leader.detours.values()) {
+            if (!detour.isDown(now)) {
+                return detour;
+            }
+        }
+        Peer other = peers.lastHeard();
+        if (relays.isEmpty() && other != null && !other.isDown(now)) {
+            relays.add(other);
+        }
+        relays.forEach(relay -> peers.probe(leader.through(relay)));
+        return leader;
     }
 }

@@ -4,7 +4,10 @@ import dev.meander.protocol.Ids;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What this client has seen of one server. Times are the loop's nanoseconds. */
 public final class Peer {
@@ -15,6 +18,11 @@ public final class Peer {
     private static final long FRESH_NANOS = 1_500_000_000;
 
     private static final double FADE_NANOS = 20_000_000;
+
+    /** The server through which this one is called, or null if it is called directly. */
+    final @Nullable Peer relay;
+    /** The same server as seen through each relay that has been tried. */
+    final Map<Peer, Peer> detours = new LinkedHashMap<>(0);
 
     Server server;
     long heardNanos = NEVER;
@@ -35,7 +43,20 @@ public final class Peer {
     private int load;
 
     Peer(Server server) {
+        this(server, null);
+    }
+
+    private Peer(Server server, @Nullable Peer relay) {
         this.server = server;
+        this.relay = relay;
+        this.failed = relay != null;
+    }
+
+    /** A detour is down until it has answered. */
+    Peer through(Peer other) {
+        Peer detour = detours.computeIfAbsent(other, key -> new Peer(server, key));
+        detour.server = server;
+        return detour;
     }
 
     public String name() {

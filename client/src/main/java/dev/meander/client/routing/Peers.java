@@ -3,6 +3,7 @@ package dev.meander.client.routing;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Relayed;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
@@ -26,6 +27,7 @@ public final class Peers {
     private final Map<Long, Peer> byNode = new HashMap<>();
     private long clockAheadMicros = Long.MIN_VALUE / 2;
     private long lastStamp;
+    private @Nullable Peer lastHeard;
 
     Peers(Loop loop, Calls calls, HedgeDelay hedgeDelay) {
         this.loop = loop;
@@ -35,7 +37,7 @@ public final class Peers {
 
     /** For a call that may rightly take long. */
     public void call(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
-        calls.call(peer.server.getAddress(), request, timeoutNanos, reply -> {
+        send(peer, request, timeoutNanos, reply -> {
             heard(peer, reply, loop.nanos());
             onReply.accept(reply);
         });
@@ -48,7 +50,7 @@ public final class Peers {
         if (timed && !request.hasPing() && peer.gathered++ == 0) {
             loop.execute(() -> peer.gathered = 0);
         }
-        calls.call(peer.server.getAddress(), request, timeoutNanos, reply -> {
+        send(peer, request, timeoutNanos, reply -> {
             long now = loop.nanos();
             peer.settle();
             heard(peer, reply, now);
@@ -108,11 +110,25 @@ public final class Peers {
         return byNode.get(Ids.nodeOf(replica));
     }
 
+    /** The server that answered last, if any has. */
+    @Nullable
+    Peer lastHeard() {
+        return lastHeard;
+    }
+
     void learn(Server server) {
         if (server.getState() == Server.State.GONE) {
             byNode.remove(server.getId());
         } else {
             byNode.computeIfAbsent(server.getId(), id -> new Peer(server)).server = server;
+        }
+    }
+
+    private void send(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        if (peer.relay == null) {
+            calls.call(peer.server.getAddress(), request, timeoutNanos, onReply);
+        } else {
+            Relayed.call(calls, peer.relay.server.getAddress(), peer.server.getId(), request, timeoutNanos, onReply);
         }
     }
 
@@ -125,6 +141,7 @@ public final class Peers {
         }
         peer.failed = false;
         peer.heardNanos = now;
+        lastHeard = peer.relay == null ? peer : lastHeard;
         if (reply.getClock() != 0) {
             clockAheadMicros = Math.max(clockAheadMicros, reply.getClock() - now / 1000);
         }

@@ -21,6 +21,8 @@ public final class Counters {
         CHANGES_RESUMED,
         MOVES_ACROSS_RANGES,
         FLOOR_REFUSALS,
+        DETOURS,
+        CALLS_RELAYED,
         LEASES_WAITED_OUT,
         READERS_DROPPED,
         ELECTIONS_WON,

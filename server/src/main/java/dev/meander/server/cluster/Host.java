@@ -9,6 +9,7 @@ import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
+import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.List;
@@ -52,6 +53,9 @@ public interface Host {
 
     /** How near it is to saturation, from 0 to 1. */
     double busy();
+
+    /** Notes the broken links that this node knows of. */
+    void addBrokenLinks(Report.Builder report);
 
     List<LocalRange> ranges();
 

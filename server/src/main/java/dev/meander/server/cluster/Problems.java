@@ -22,6 +22,7 @@ final class Problems {
     private static final int NAMED = 8;
 
     private final Policy policy;
+    private final List<String> brokenLinks;
     private final Map<Long, ServerState> servers = new HashMap<>();
     private final List<Long> withoutMajority = new ArrayList<>();
     private final Set<String> needed = new TreeSet<>();
@@ -31,7 +32,8 @@ final class Problems {
     private final List<Long> sharingZone = new ArrayList<>();
     private final List<Problem> problems = new ArrayList<>();
 
-    Problems(Policy policy, List<ServerState> states) {
+    Problems(Policy policy, List<ServerState> states, List<String> brokenLinks) {
+        this.brokenLinks = brokenLinks;
         this.policy = policy;
         states.forEach(state -> servers.put(state.server().getId(), state));
     }
@@ -127,6 +129,7 @@ final class Problems {
                 "Start them again, or drain them by name to retire them. Their replicas are replaced after "
                         + policy.repairMillis() / 1000 + " s, or " + policy.zoneRepairMillis() / 1000
                         + " s if their whole zone is out.");
+        add(brokenLinks, "Broken links, which writes go around", "Check the network and the firewalls between them.");
         add(inState(nodes, "full"), "Servers whose disks are full", "Free some space, or add servers.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
     }

@@ -82,6 +82,7 @@ final class Reporter {
         }
         if (send) {
             waiting = true;
+            host.addBrokenLinks(report);
             dueNanos = now + Timing.report(host.map());
             route.call(ControlRequest.newBuilder().setReport(report).build(), reply -> answered(reply, led, now));
         }

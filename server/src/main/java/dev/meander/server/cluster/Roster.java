@@ -6,8 +6,11 @@ import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated list of servers as the control range's leader sees it: with who is alive, and what is proposed. */
@@ -24,6 +27,8 @@ final class Roster {
         boolean full;
         boolean unconfirmed;
         double work;
+        List<Long> detoured = List.of();
+        List<Long> relayedTo = List.of();
 
         Member(Server server, long nanos) {
             this.server = server;
@@ -145,6 +150,25 @@ final class Roster {
                 .toList();
     }
 
+    /** Those whose ends are both up, for people to read. */
+    List<String> brokenLinks() {
+        long now = host.loop().nanos();
+        Set<String> links = new LinkedHashSet<>();
+        BiConsumer<String, Long> add = (from, node) -> {
+            Member to = members.get(node);
+            if (to != null && isUp(to, now)) {
+                links.add(from + " to " + to.server.getName());
+            }
+        };
+        for (Member member : inOrder) {
+            if (isUp(member, now)) {
+                member.detoured.forEach(node -> add.accept(member.server.getName(), node));
+                member.relayedTo.forEach(node -> add.accept("some clients", node));
+            }
+        }
+        return List.copyOf(links);
+    }
+
     private boolean isUp(Member member, long now) {
         return member.heard
                 && !member.unconfirmed
@@ -160,6 +184,8 @@ final class Roster {
         member.heard = true;
         member.heardNanos = host.loop().nanos();
         member.work = Reporter.work(report);
+        member.detoured = report.getDetouredList();
+        member.relayedTo = report.getRelayedToList();
         member.full = report.getFull();
         member.unconfirmed = report.getUnconfirmed();
         if (hasMoved(member.server, report.getServer())) {

@@ -58,7 +58,7 @@ final class Statuses {
         List<ServerState> servers = roster.states();
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
-        Problems problems = new Problems(policy, servers);
+        Problems problems = new Problems(policy, servers, roster.brokenLinks());
         ledger.view(view -> Slices.each(
                 host.loop(),
                 view.ranges(),

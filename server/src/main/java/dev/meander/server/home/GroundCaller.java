@@ -1,23 +1,30 @@
 package dev.meander.server.home;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the steps of this server's homes to ground ranges, and says whether a range can take another write. */
@@ -43,6 +50,10 @@ final class GroundCaller {
         final long beganNanos;
         final Consumer<@Nullable Failure> verdict;
         int failures;
+        /** Some replica has seen no want of a majority. */
+        boolean disputed;
+
+        boolean leaderRefused;
 
         @Nullable
         Failure refusal;
@@ -54,8 +65,6 @@ final class GroundCaller {
         }
     }
 
-    final Bursts bursts = new Bursts();
-
     private final Services services;
     private final Replicas replicas;
     private final StepService local;
@@ -64,7 +73,10 @@ final class GroundCaller {
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
 
+    private final Map<Long, GroundLink> links = new LinkedHashMap<>();
     private final List<GroundTarget> due = new ArrayList<>();
+    private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
+    private boolean flushDue;
 
     /**
      * {@code roomForLate} says whether the server can afford another write to ground that is keeping others waiting.
@@ -105,7 +117,8 @@ final class GroundCaller {
     void tick(long nowNanos) {
         targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
         allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
-        bursts.tick(nowNanos);
+        links.values().removeIf(link -> link.isForgotten(nowNanos));
+        List.copyOf(links.values()).forEach(link -> link.tick(nowNanos));
         List.copyOf(targets.values()).forEach(target -> target.tick(nowNanos));
     }
 
@@ -132,27 +145,71 @@ final class GroundCaller {
     }
 
     void flushSoon(GroundTarget target) {
-        if (due.isEmpty()) {
-            replicas.beforeFlush(this::flush);
-        }
         due.add(target);
+        flushSoon();
     }
 
-    void call(long to, StepRequest.Builder request, long timeoutNanos, Consumer<Message> onReply) {
-        Consumer<Message.Builder> later = reply -> replicas.beforeFlush(() -> onReply.accept(reply.build()));
-        String address = services.addressOf(to);
-        if (to == services.node()) {
-            local.handle(request.build(), later);
-        } else if (address == null) {
-            later.accept(Wire.failed(Failure.Code.NOT_SENT, "no address is known"));
-        } else {
-            long sentNanos = services.loop().nanos();
-            services.calls().call(address, Message.newBuilder().setStep(request), timeoutNanos, reply -> {
-                allWritableNanos.compute(
-                        to, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
-                onReply.accept(reply);
-            });
+    void flushSoon(GroundLink link) {
+        dueLinks.add(link);
+        flushSoon();
+    }
+
+    /** The link to a server of this range. Null for this server, which needs none. */
+    @Nullable
+    GroundLink link(long node, Members range) {
+        if (node == services.node()) {
+            return null;
         }
+        GroundLink link = links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
+        link.wantedFor(range);
+        return link;
+    }
+
+    void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
+        if (link == null) {
+            local.handle(request.build(), reply -> replicas.beforeFlush(() -> onReply.accept(reply.build())));
+            return;
+        }
+        long sentNanos = services.loop().nanos();
+        link.call(request, stepBytes, reply -> {
+            allWritableNanos.compute(
+                    link.node, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
+            onReply.accept(reply);
+        });
+    }
+
+    /** By turns a server that shares a range with that one, and so reaches it, and one that shares a home with this. */
+    List<Long> relaysTo(long node, Members neighbours) {
+        List<Long> near = usableRelays(neighbours, node);
+        List<Long> own = replicas.overlapping(Span.HOMES).stream()
+                .filter(home -> home.leadership().isPresent())
+                .findFirst()
+                .map(home -> usableRelays(home.descriptor().getMembers(), node))
+                .orElse(List.of());
+        return IntStream.range(0, Math.max(near.size(), own.size()))
+                .boxed()
+                .flatMap(i ->
+                        Stream.of(near, own).filter(some -> i < some.size()).map(some -> some.get(i)))
+                .distinct()
+                .toList();
+    }
+
+    /** The servers that this one reaches only through others. */
+    List<Long> detoured() {
+        return links.values().stream()
+                .filter(link -> link.detour.isNeeded())
+                .map(link -> link.node)
+                .toList();
+    }
+
+    private List<Long> usableRelays(Members members, long to) {
+        return members.getVotersList().stream()
+                .map(Ids::nodeOf)
+                .filter(node -> {
+                    GroundLink link = links.get(node);
+                    return node != to && node != services.node() && (link == null || link.mayRelay());
+                })
+                .toList();
     }
 
     private boolean heardLately(ClusterMap.@Nullable Route route, @Nullable GroundTarget target, long nowNanos) {
@@ -177,10 +234,23 @@ final class GroundCaller {
         return target;
     }
 
+    private void flushSoon() {
+        if (!flushDue) {
+            flushDue = true;
+            replicas.beforeFlush(this::flush);
+        }
+    }
+
     private void flush() {
         List<GroundTarget> flushing = List.copyOf(due);
         due.clear();
         flushing.forEach(GroundTarget::flush);
-        bursts.flushed();
+        List<GroundLink> used = List.copyOf(dueLinks);
+        dueLinks.clear();
+        used.forEach(GroundLink::flush);
+        flushDue = false;
+        if (!due.isEmpty() || !dueLinks.isEmpty()) {
+            flushSoon();
+        }
     }
 }

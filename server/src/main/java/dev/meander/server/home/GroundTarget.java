@@ -24,20 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroundTarget {
     private static final long LATELY_NANOS = 2_500_000_000L;
-    private static final long STEP_TIMEOUT_NANOS = 5_000_000_000L;
-    private static final long PROBE_TIMEOUT_NANOS = 400_000_000L;
     private static final long MIN_REST_NANOS = 25_000_000L;
     /** A write that waits for a verdict needs several failures in turn, and must have it before its client gives up. */
     private static final long MAX_PROBED_REST_NANOS = 100_000_000L;
 
     private static final long MAX_REST_NANOS = 500_000_000L;
-    /** Asking a dead server costs a whole time-out, in which the others may elect a leader. */
-    private static final long SHUN_NANOS = 1_500_000_000L;
-
     private static final int MAX_REQUEST_BYTES = 256 << 10;
-    /** So many are worth a packet of their own. */
-    private static final int AMPLE_STEPS = 16;
-
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
@@ -73,10 +65,6 @@ final class GroundTarget {
 
     private long probedNanos = LONG_AGO;
     private long lostNanos;
-    /** The last node that gave no answer. */
-    private long silent;
-
-    private long silentNanos;
     private int turn;
     private boolean due;
     private boolean lost;
@@ -139,7 +127,12 @@ final class GroundTarget {
         if (!steps.isEmpty()) {
             flushSoon();
         }
-        if (!calls.isEmpty() && !probing && !lost && pace.suspects(calls.getFirst().sentNanos, probedNanos, nowNanos)) {
+        // A server that still answers will say so itself if it loses the lead.
+        if (!calls.isEmpty()
+                && !probing
+                && !lost
+                && isSilent(node)
+                && pace.suspects(calls.getFirst().sentNanos, probedNanos, nowNanos)) {
             sendProbe(nextVoter(node));
         }
     }
@@ -150,16 +143,9 @@ final class GroundTarget {
             return;
         }
         if (!steps.isEmpty() && !lost && mayCall()) {
-            List<Step> sending = steps;
-            steps = new ArrayList<>();
-            for (int from = 0, to = 0; from < sending.size(); from = to) {
-                for (int bytes = 0; to < sending.size() && bytes < MAX_REQUEST_BYTES; to++) {
-                    bytes += sending.get(to).change().getSerializedSize();
-                }
-                sendSteps(sending.subList(from, to));
-            }
+            sendWhatFits();
         }
-        if (!probing && (!probes.isEmpty() || (lost && !steps.isEmpty()))) {
+        if (!probing && !resting && (!probes.isEmpty() || (lost && !steps.isEmpty()))) {
             sendProbe(node);
         }
     }
@@ -169,9 +155,6 @@ final class GroundTarget {
     }
 
     private boolean mayCall() {
-        if (steps.size() < AMPLE_STEPS && !caller.bursts.admits(node)) {
-            return false;
-        }
         return calls.isEmpty()
                 || pace.mayCall(
                         calls.getFirst().sentNanos,
@@ -211,19 +194,46 @@ final class GroundTarget {
         flushSoon();
     }
 
-    private void flushSoon() {
+    void flushSoon() {
         if (!due) {
             due = true;
             caller.flushSoon(this);
         }
     }
 
-    private void sendSteps(List<Step> batch) {
+    private void sendWhatFits() {
+        GroundLink link = link(node);
+        if (calls.isEmpty() && isSilent(node)) {
+            node = nextVoter(node);
+            rest();
+            return;
+        }
+        int sent = 0;
+        for (long room = link == null ? Long.MAX_VALUE : link.room(); room > 0 && sent < steps.size(); ) {
+            int from = sent;
+            int bytes = 0;
+            while (sent < steps.size() && bytes < Math.min(room, MAX_REQUEST_BYTES)) {
+                bytes += steps.get(sent++).change().getSerializedSize();
+            }
+            room -= bytes;
+            sendSteps(link, List.copyOf(steps.subList(from, sent)), bytes);
+        }
+        steps.subList(0, sent).clear();
+        if (link != null && !steps.isEmpty()) {
+            link.await(this);
+        }
+    }
+
+    private @Nullable GroundLink link(long to) {
+        return caller.link(to, hint.getRange().getMembers());
+    }
+
+    private void sendSteps(@Nullable GroundLink link, List<Step> batch, int bytes) {
         Call call = new Call(node, services.loop().nanos(), batch);
         calls.add(call);
         StepRequest.Builder request = request(batch.getFirst().key());
         batch.forEach(step -> request.addSteps(step.change()));
-        caller.call(call.node, request, STEP_TIMEOUT_NANOS, reply -> {
+        caller.call(link, request, bytes, reply -> {
             if (!calls.remove(call)) {
                 return;
             }
@@ -241,7 +251,6 @@ final class GroundTarget {
         heardNanos = Math.max(heardNanos, call.sentNanos);
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
-        caller.bursts.answered(call.node, call.sentNanos, now);
         if (pace.isLate(now)) {
             survey();
         }
@@ -262,7 +271,7 @@ final class GroundTarget {
     private void sendProbe(long asked) {
         probing = true;
         probedNanos = services.loop().nanos();
-        caller.call(asked, request(key), PROBE_TIMEOUT_NANOS, reply -> probed(asked, reply));
+        caller.call(link(asked), request(key), 0, reply -> probed(asked, reply));
     }
 
     private void probed(long asked, Message reply) {
@@ -271,7 +280,7 @@ final class GroundTarget {
         if (reply.hasFailure()) {
             failed(asked, reply.getFailure());
             probes = new ArrayList<>();
-            waiting.forEach(probe -> refuseOrRetry(probe, reply.getFailure()));
+            waiting.forEach(probe -> refuseOrRetry(probe, asked, reply.getFailure()));
             return;
         }
         probes = new ArrayList<>();
@@ -290,19 +299,27 @@ final class GroundTarget {
         }
     }
 
-    /** One replica's word is not enough: it may be the one that is cut off. */
-    private void refuseOrRetry(Probe probe, Failure failure) {
+    /** One replica's word is not enough: it may be the one that is cut off, and a detour may yet reach the leader. */
+    private void refuseOrRetry(Probe probe, long asked, Failure failure) {
         if (failure.getCode() == Failure.Code.UNAVAILABLE || failure.getCode() == Failure.Code.OVERLOADED) {
             probe.refusal = failure.toBuilder().clearHints().build();
+            probe.leaderRefused |= asked == hint.getLeader();
         }
+        probe.disputed |= failure.getCode() == Failure.Code.MISROUTED;
         boolean askedAll = ++probe.failures > hint.getRange().getMembers().getVotersCount();
-        if (askedAll && probe.refusal != null) {
+        boolean overdue = services.loop().nanos() - probe.beganNanos > GroundCaller.NO_MAJORITY_NANOS;
+        if (askedAll && probe.refusal != null && (overdue || !probe.disputed || probe.leaderRefused)) {
             probe.verdict.accept(probe.refusal);
-        } else if (askedAll && services.loop().nanos() - probe.beganNanos > GroundCaller.NO_MAJORITY_NANOS) {
+        } else if (askedAll && overdue) {
             probe.verdict.accept(Wire.failure(Failure.Code.UNAVAILABLE, "range " + id() + " has no majority"));
         } else {
             caller.route(probe);
         }
+    }
+
+    private boolean isSilent(long other) {
+        GroundLink link = link(other);
+        return link != null && link.isSilent();
     }
 
     private void failed(long asked, Failure failure) {
@@ -315,10 +332,6 @@ final class GroundTarget {
         if (failure.getCode() == Failure.Code.UNAVAILABLE) {
             heardNanos = LONG_AGO;
             cause = failure.getMessage();
-        }
-        if (failure.getCode() == Failure.Code.IN_DOUBT || failure.getCode() == Failure.Code.NOT_SENT) {
-            silent = asked;
-            silentNanos = services.loop().nanos();
         }
         if (hint.getTerm() == term && asked == node && !resting) {
             node = failure.getCode() == Failure.Code.OVERLOADED ? asked : nextVoter(asked);
@@ -344,10 +357,9 @@ final class GroundTarget {
 
     private long nextVoter(long other) {
         List<Long> voters = hint.getRange().getMembers().getVotersList();
-        long shunned = services.loop().nanos() - silentNanos < SHUN_NANOS ? silent : 0;
         for (int tries = 1; ; tries++) {
             long next = Ids.nodeOf(voters.get(Math.floorMod(turn++, voters.size())));
-            if ((next != other && next != shunned) || tries > voters.size()) {
+            if (next != other || tries > voters.size()) {
                 return next;
             }
         }

@@ -124,6 +124,11 @@ public final class WriteService {
         ground.tick(nowNanos);
     }
 
+    /** The servers that this one's homes reach only through others. */
+    public List<Long> detoured() {
+        return ground.detoured();
+    }
+
     private @Nullable HomeLeader leaderOf(Replica home) {
         HomeLeader leader = leaders.get(home.id());
         if (leader != null && leader.isCurrent()) {

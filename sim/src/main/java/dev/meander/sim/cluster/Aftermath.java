@@ -34,8 +34,16 @@ public final class Aftermath {
     }
 
     public void check(List<Town> towns) {
+        check(towns, false);
+    }
+
+    /** {@code withDetours} adds a {@link DetourCheck} after all others. */
+    public void check(List<Town> towns, boolean withDetours) {
         try {
             recover(towns);
+            if (withDetours) {
+                new DetourCheck(cluster, towns).run();
+            }
         } finally {
             // A wrong answer is the better clue, so it takes the place of any failure that may have followed from it.
             world.count("check.items-owed", cluster.history.check());

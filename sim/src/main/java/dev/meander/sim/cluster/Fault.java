@@ -39,7 +39,9 @@ public enum Fault {
     NEW_SERVER,
     DRAIN,
     /** Two replicas of a range are lost while nothing else is wrong, and the refusals are checked. */
-    LOST_MAJORITY;
+    LOST_MAJORITY,
+    /** A server loses some of its links to servers and clients, each one way or both. It comes on top of the others. */
+    FRAYED_LINKS;
 
     /** Its name among a run's counts. */
     public String label() {

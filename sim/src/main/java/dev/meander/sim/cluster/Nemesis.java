@@ -79,6 +79,7 @@ public final class Nemesis {
             case BROKEN_PAIR ->
                 later(network.separate(List.of(victim.computer), List.of(world.pick(cluster.machines).computer)));
             case PARTITION, ONE_WAY_PARTITION -> partition(fault == Fault.PARTITION, victim);
+            case FRAYED_LINKS -> fray(victim);
             case LAG -> lag(world.pick(cluster.computers()), world.between(2 * MILLIS, 500 * MILLIS));
             case RESETS -> network.resetLinks(world.random().nextDouble());
             case BAD_WEATHER -> storm();
@@ -207,6 +208,15 @@ public final class Nemesis {
             later(network.separate(some, others));
         } else {
             later(world.chance(0.5) ? network.cut(some, others) : network.cut(others, some));
+        }
+    }
+
+    private void fray(Machine victim) {
+        double share = world.random().nextDouble(0.6);
+        for (Computer other : cluster.computers()) {
+            if (world.chance(share)) {
+                later(DetourCheck.breakLink(cluster, victim.computer, other));
+            }
         }
     }
 

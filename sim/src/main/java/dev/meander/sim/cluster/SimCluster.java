@@ -148,6 +148,13 @@ public final class SimCluster {
         return next.equals(Key.END) ? Optional.empty() : Optional.of(next);
     }
 
+    /** One of the servers' counters, summed over those that run. */
+    public long total(String counter) {
+        return running().stream()
+                .mapToLong(machine -> machine.node().counters().getOrDefault(counter, 0L))
+                .sum();
+    }
+
     /** Runs the world until the condition holds. */
     public void await(String what, long seconds, BooleanSupplier condition) {
         if (!world.runUntil(condition, seconds * SECONDS)) {

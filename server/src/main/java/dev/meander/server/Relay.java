@@ -1,0 +1,91 @@
+package dev.meander.server;
+
+import static dev.meander.server.base.Counters.Event.CALLS_RELAYED;
+
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.Services;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Passes a call on to a server that its sender cannot reach, and the reply back. */
+final class Relay {
+    /** No sender waits longer. */
+    private static final long TIMEOUT_NANOS = 5_000_000_000L;
+
+    private static final long MAX_BYTES = 32 << 20;
+    private static final int CALL_BYTES = 512;
+    private static final long LASTING_NANOS = 2_000_000_000L;
+    private static final long LATELY_NANOS = 5_000_000_000L;
+    private static final long IDLE_NANOS = 60_000_000_000L;
+
+    /** A time in which a node has answered clients through this one. */
+    private record Spell(long firstNanos, long lastNanos) {}
+
+    private final Services services;
+    /** On links of their own, since those that two servers share take a client's request for a reply. */
+    private final Calls calls;
+    /** By node. */
+    private final Map<Long, Spell> served = new TreeMap<>();
+
+    private long bytes;
+    private long closeNanos = Long.MAX_VALUE;
+
+    Relay(Services services, Network network) {
+        this.services = services;
+        this.calls = new Calls(services.loop(), network);
+    }
+
+    /** The sender's access must have been checked, as the far server sees only this one's. */
+    void pass(Message request, Caller reply) {
+        long node = request.getRelayTo();
+        String address = services.addressOf(node);
+        boolean fromClient = request.hasWrite() || request.hasLocate();
+        if (!fromClient && !request.hasStep() && !request.hasPing()) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "not a request to pass on: " + request.getBodyCase()));
+            return;
+        }
+        if (address == null || bytes > MAX_BYTES) {
+            String reason = address == null ? "no address is known" : "too much is being passed on";
+            reply.accept(Wire.failed(Failure.Code.NOT_SENT, reason));
+            return;
+        }
+        int size = CALL_BYTES + request.getSerializedSize();
+        bytes += size;
+        closeNanos = services.loop().nanos() + IDLE_NANOS;
+        services.counters().count(CALLS_RELAYED);
+        calls.setCluster(reply.cluster());
+        calls.call(address, request.toBuilder().clearRelayTo(), TIMEOUT_NANOS, answer -> {
+            bytes -= size;
+            boolean answered = answer.getCall() != 0;
+            if (answered && fromClient) {
+                // The client stamps its writes by the clock in this reply.
+                services.clock().observe(answer.getClock());
+                long now = services.loop().nanos();
+                served.merge(node, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
+            }
+            reply.accept(answer.toBuilder().setRelayTo(answered ? node : 0));
+        });
+    }
+
+    /** The servers that clients keep reaching through this one. One call may only have met a server as it woke. */
+    List<Long> servedForClients() {
+        return served.entrySet().stream()
+                .filter(entry -> entry.getValue().lastNanos - entry.getValue().firstNanos > LASTING_NANOS)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    void tick(long nowNanos) {
+        served.values().removeIf(spell -> nowNanos - spell.lastNanos > LATELY_NANOS);
+        if (nowNanos > closeNanos) {
+            closeNanos = Long.MAX_VALUE;
+            calls.close();
+        }
+    }
+}
