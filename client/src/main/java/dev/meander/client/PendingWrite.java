@@ -40,6 +40,10 @@ final class PendingWrite {
     @Nullable
     Peer refusedBy;
 
+    /** The server among whose resends it last waited. */
+    @Nullable
+    Peer waitedFor;
+
     /** A server that fell silent with an attempt, which it may yet answer. A second would only wait behind that. */
     @Nullable
     Peer heldBy;

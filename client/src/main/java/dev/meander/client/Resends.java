@@ -5,6 +5,7 @@ import dev.meander.protocol.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the writes that a server has turned away and that must be sent again. Each write that the server saves lets two
@@ -39,10 +40,20 @@ final class Resends {
             lines.put(refuser, line);
         }
         line.queue.add(pending);
+        pending.waitedFor = refuser;
     }
 
-    void saved(Peer peer) {
-        Line line = lines.isEmpty() ? null : lines.get(peer);
+    /** Its home may have another leader by now, so the answer also counts for the server that it waited for. */
+    void answered(Peer peer, PendingWrite pending) {
+        if (!lines.isEmpty()) {
+            credit(lines.get(peer));
+            if (pending.waitedFor != null && !peer.equals(pending.waitedFor)) {
+                credit(lines.get(pending.waitedFor));
+            }
+        }
+    }
+
+    private static void credit(@Nullable Line line) {
         if (line != null) {
             line.earned += PER_SAVED;
             line.gapNanos = MIN_GAP_NANOS;

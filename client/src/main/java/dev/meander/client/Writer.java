@@ -290,7 +290,7 @@ final class Writer {
         }
         if (!result.hasFailure()) {
             cluster.outages.served(pending.homeKey());
-            resends.saved(peer);
+            resends.answered(peer, pending);
             order.finish(pending, new Outcome(result.getVersion(), result.getExisted(), null));
             return;
         }
@@ -300,7 +300,10 @@ final class Writer {
             pending.refusal = failure.getMessage();
         }
         switch (failure.getCode()) {
-            case CONFLICT -> order.finish(pending, new Outcome(0, false, MeanderException.of(failure)));
+            case CONFLICT -> {
+                resends.answered(peer, pending);
+                order.finish(pending, new Outcome(0, false, MeanderException.of(failure)));
+            }
             case MISROUTED -> misrouted(pending, peer, failure);
             case UNAVAILABLE -> {
                 if (pending.tour == null) {

@@ -6,6 +6,7 @@ import static dev.meander.wire.Message.BodyCase.QUERY;
 import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,6 +133,25 @@ class OverloadTest {
 
         assertThat(endings).allMatch(ending -> ending.error.isEmpty());
         assertThat(writesReceived()).isLessThan(endings.size() + 200);
+    }
+
+    @Test
+    void aRefusedBatchFollowsItsHomeToTheNextLeader() {
+        AsyncClient client = cluster.client();
+        cluster.server(1).refuse(WRITE, Failure.Code.OVERLOADED, 1000);
+        cluster.loop.schedule(500 * MS, () -> {
+            cluster.kill(1);
+            cluster.place(Span.HOMES, 2, 3, 1);
+        });
+        List<Write> batch = IntStream.range(0, 2000)
+                .mapToObj(i -> Write.delete("a", "id" + i))
+                .toList();
+        long start = cluster.loop.nanos();
+
+        List<Outcome> outcomes = cluster.loop.await(client.batch(batch));
+
+        assertThat(outcomes.stream().filter(Outcome::saved).count()).isEqualTo(batch.size());
+        assertThat(cluster.loop.nanos() - start).isLessThan(2 * SECOND);
     }
 
     @Test
