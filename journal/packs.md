@@ -46,16 +46,20 @@ well. CPU in µs, each run's best round; no checked answer was wrong.
 That client receives answers and does not read them. One that reads every id through `bytes()` first has the prefixes joined, and gives back about what it
 saved: 568 µs against 516 for 10,000 results, in one run on a busy machine.
 
-`IndexBenchmark 130`, both layouts at once on that busy machine, one run of an early version:
+One run of cbaabe8 with PostGIS too, on three cores of a busy machine, gave 2.0, 12, 30 and 45 times less than the best peer, and 21 for the nearest 20. The other load slowed the peers more than us.
+
+`IndexBenchmark 130`, both layouts at once on that busy machine, four runs, the first of an early version:
 
 | | Columns | Packs |
 |---|---|---|
-| Load of 100,000 rows in key order, ms | 28.6 | 28.9 |
-| Insert, µs; bytes allocated | 1.86; 289 | 1.96; 397 |
-| Move, µs, median (best) | 3.4 (2.6) | 3.6 (2.9) |
+| Load of 100,000 rows in key order, ms, one pass | 29, 69, 26, 36 | 29, 38, 45, 53 |
+| Insert, µs | 1.9, 2.1, 2.2, 2.5 | 2.0, 1.9, 2.4, 2.8 |
+| Move, µs, best pass | 2.6, 2.9, 3.0, 2.9 | 2.9, 3.0, 3.3, 3.6 |
+| Bytes allocated for an insert | 289 | 397 |
 | Bytes an item beyond id and value: loaded / inserted / after moves | 44 / 44 / 49 | 24 / 27 / 32 |
 
-Writes to the index may thus cost 0.1 to 0.3 µs more, which one such run cannot tell from noise. Searches with values take the index as long as before.
+So **a move costs the index about 0.3 µs more**, which over three replicas is 1% to 3% of a durable move, and an insert about 0.1. A load may be slower too; its
+runs differ too much to say. Searches with values take the index as long as before.
 
 ## What limits it now
 
