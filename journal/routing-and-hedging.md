@@ -16,7 +16,8 @@ and every remedy (a hedge, a retry, steering away) adds load just when there is 
   three wake-ups and three replies' writes, which were 27% of a server's time on answers of 10 items, and are now 18%. A client at a low rate has one
   read in a pass, and spreads as before.
 - **The hedge delay** is a running 98th percentile, one number nudged by each read. A hedged read is counted as late when its timer
-  fires: counting only the winning replies would hide the tail, and counting a frozen server's backlog would swamp it.
+  fires: counting only the winning replies would hide the tail, and counting a frozen server's backlog would swamp it. It rises by a fifth at
+  most in 20 ms, since one stall makes hundreds of reads late ([tail-through-failures.md](tail-through-failures.md)).
 - **Suspects are pinged only when a read wanted them.** There is no timer per server, so an idle client only polls its map.
 - **Nearest N** starts at the server that holds the most ground within a tenth of the centre range's width. If that finds fewer
   than N, the reach grows fourfold each round; otherwise a rare layer in a huge radius would ask the whole cluster at once.

@@ -77,6 +77,19 @@ A server that is behind cuts it back to one page, so that refusing a large answe
 Small queries on the *same* client as a stream at full speed went from a p99 of 2.5 and 4.5 ms to 5.6 and 6.2, and their median
 tripled, because the thread is saturated. From another process they went from 10.0 and 10.9 ms to 13.6 and 10.5.
 
+A small read that arrived during one page used to wait for a second too: its reply stayed in the output buffer while the next page was built.
+Now the replies are written first. The machine's own noise was larger than the effect, so one run switched between three ways every second, with
+5,000 nearest searches a second from another process, beside streams of 3 million items at 4.3 million a second:
+
+| µs | p50 | p90 | p95 | p99 |
+|---|---|---|---|---|
+| A page straight after the small reads | 337 | 735 | 1,047 | 2,207 |
+| Replies first (kept) | 335 | 651 | 923 | 1,975 |
+| The same, with pages cut to 96 KiB | 327 | 591 | 875 | 2,095 |
+
+Smaller pages did nothing for the p99, and cost requests. With no stream, that run's p99 was 3,647, early in its client's life, so it says
+nothing about the ratio of the two.
+
 ## Other choices
 
 - A nearest N that does not fit one reply first asks for up to 10,000 without values, to learn a radius, and then pages through that
