@@ -10,6 +10,8 @@ import dev.meander.check.history.Recorder;
 import dev.meander.check.judge.Judge;
 import dev.meander.check.judge.Verdicts;
 import dev.meander.check.load.Clients;
+import dev.meander.check.load.Import;
+import dev.meander.check.load.Load;
 import dev.meander.check.load.Probes;
 import dev.meander.check.load.Tasks;
 import dev.meander.check.load.Watcher;
@@ -64,11 +66,14 @@ public final class CheckCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "FAULT",
             description = "all (the default), none, or some of: kill, kill-all, pause, wipe, old-disk, damage,"
-                    + " partition, one-way, majority-killed, majority-paused, majority-cut, freeze-others,"
+                    + " partition, one-way, broken-link, client-link, majority-killed, majority-paused, majority-cut, freeze-others,"
                     + " rolling-restart, add-drain.")
     private @Nullable List<String> faults;
 
-    @Option(names = "--rate", paramLabel = "N", description = "About this many calls a second. Default: 1000.")
+    @Option(names = "--import", description = "In place of the usual load, import new items all the time.")
+    private boolean importing;
+
+    @Option(names = "--rate", paramLabel = "N", description = "About this many calls or rows a second. Default: 1000.")
     private int rate = 1000;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for its own cluster.")
@@ -127,6 +132,9 @@ public final class CheckCommand implements Callable<Integer> {
                     null,
                     kinds);
         } else {
+            if (importing) {
+                settings.putIfAbsent("range.max-items", Integer.toString(Import.rangeItems(rate)));
+            }
             try (Rig rig = new Rig(folder.resolve("cluster"), nodes, port, settings)) {
                 rig.open();
                 run(record, ClientOptions.of(rig.cluster.addresses()), URI.create(rig.cluster.http()), rig, kinds);
@@ -152,13 +160,13 @@ public final class CheckCommand implements Callable<Integer> {
                 Watcher watcher = new Watcher(recorder, target.connect(options.withTimeout(Duration.ofSeconds(2))));
                 Clients clients = new Clients(recorder, options, target::connect, gateway)) {
             Probes probes = new Probes(clients, world);
-            try (Workload load = new Workload(clients, world, seed)) {
+            try (Load load = importing ? new Import(clients, world, seed) : new Workload(clients, world, seed)) {
                 load.start(rate);
                 say("The load is running, in layers check-" + world.run() + "-0 and -1");
                 if (rig == null || kinds.isEmpty()) {
                     Tasks.sleep(Duration.ofSeconds(seconds));
                 } else {
-                    new Nemesis(new Outages(rig, recorder, watcher, probes, load.residences()), seed, this::say)
+                    new Nemesis(new Outages(rig, recorder, watcher, probes, load.places()), seed, this::say)
                             .run(kinds, Duration.ofSeconds(seconds));
                 }
             }

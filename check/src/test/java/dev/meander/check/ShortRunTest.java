@@ -43,6 +43,15 @@ class ShortRunTest {
         assertThat(doctored.json.at("/promises/3/result").asString()).isEqualTo("VIOLATED");
     }
 
+    @Test
+    void anImportOutlivesAKillAndABrokenLink(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+        Result run = check(
+                "--dir=" + dir, "--import", "--nodes=3", "--duration=0", "--rate=300", "--faults=kill,client-link");
+        assertThat(run.status).as(run.json.toPrettyString()).isZero();
+        assertThat(run.json.findValue("  rows of an import").asLong()).isPositive();
+        assertThat(run.json.findValue("probes beside a broken link").asLong()).isPositive();
+    }
+
     private static Result check(String... args) {
         StringWriter out = new StringWriter();
         String[] all = Stream.concat(Stream.of("--json"), Stream.of(args)).toArray(String[]::new);

@@ -15,6 +15,8 @@ public enum FaultKind {
     DAMAGE,
     PARTITION,
     ONE_WAY,
+    BROKEN_LINK,
+    CLIENT_LINK,
     MAJORITY_KILLED,
     MAJORITY_PAUSED,
     MAJORITY_CUT,
@@ -35,9 +37,10 @@ public enum FaultKind {
                 ? List.of(values())
                 : labels.stream().map(FaultKind::labelled).toList();
         if (!Files.exists(Sockets.TABLE)
-                && kinds.stream().anyMatch(List.of(PARTITION, ONE_WAY, MAJORITY_CUT)::contains)) {
+                && kinds.stream()
+                        .anyMatch(List.of(PARTITION, ONE_WAY, BROKEN_LINK, CLIENT_LINK, MAJORITY_CUT)::contains)) {
             throw new IllegalArgumentException(
-                    "partition, one-way and majority-cut need Linux; choose others with --faults");
+                    "partition, one-way, broken-link, client-link and majority-cut need Linux; choose others with --faults");
         }
         return kinds;
     }

@@ -34,6 +34,8 @@ public final class Nemesis {
     private final Recorder recorder;
     private final Watcher watcher;
     private final Outages outages;
+    private final Links links;
+    private final Meters meters;
     private final RandomGenerator random;
     private final Consumer<String> progress;
 
@@ -46,6 +48,8 @@ public final class Nemesis {
         rig = outages.rig();
         recorder = outages.recorder();
         watcher = outages.watcher();
+        links = new Links(outages);
+        meters = new Meters(rig, recorder);
         random = new SplittableRandom(seed);
     }
 
@@ -64,12 +68,14 @@ public final class Nemesis {
                     }
                 }
             }
+            meters.read();
         } catch (LaunchException e) {
             recorder.expect(WHOLE, "the run could go on", false, String.valueOf(e.getMessage()));
         }
     }
 
     private void injectAndRecover(FaultKind kind) throws IOException {
+        meters.read();
         long start = recorder.now();
         String detail = inject(kind);
         long end = recorder.now();
@@ -106,6 +112,8 @@ public final class Nemesis {
                         minority + (deaf ? " hear nothing" : " are not heard"),
                         (from, to) -> minority.contains(deaf ? to : from) && !minority.contains(deaf ? from : to));
             }
+            case BROKEN_LINK -> links.betweenServers(random);
+            case CLIENT_LINK -> links.fromClients(random);
             case MAJORITY_KILLED -> outages.loseMajority(rig::kill, server -> rig.start(List.of(server)), random);
             case MAJORITY_PAUSED -> outages.loseMajority(rig::freeze, server -> rig.thaw(List.of(server)), random);
             case MAJORITY_CUT -> cutMajority();

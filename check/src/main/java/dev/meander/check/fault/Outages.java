@@ -85,7 +85,7 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         return out.toString();
     }
 
-    private List<Place> sample(RandomGenerator random) {
+    List<Place> sample(RandomGenerator random) {
         return random.ints(PROBES, 0, places.size()).mapToObj(places::get).toList();
     }
 
@@ -100,7 +100,7 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         return layout();
     }
 
-    private Layout layout() {
+    Layout layout() {
         return watcher.awaitLayout()
                 .orElseThrow(() -> new LaunchException("the cluster does not serve: " + watcher.trouble()));
     }

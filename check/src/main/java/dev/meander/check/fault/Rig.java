@@ -1,5 +1,6 @@
 package dev.meander.check.fault;
 
+import dev.meander.check.history.Event.BrokenLink;
 import dev.meander.check.load.Tasks;
 import dev.meander.launch.LaunchException;
 import dev.meander.launch.LocalCluster;
@@ -31,7 +32,7 @@ public final class Rig implements AutoCloseable {
         Map<String, String> all = new HashMap<>(SETTINGS);
         all.putAll(settings);
         this.port = port;
-        cluster = LocalCluster.create(dir, nodes, port, all, false);
+        cluster = LocalCluster.create(dir, nodes, port, all, true);
         cluster.jvmFlags(List.of("-Xmx512m"));
         onExit = new Thread(cluster::kill);
         Runtime.getRuntime().addShutdownHook(onExit);
@@ -105,8 +106,17 @@ public final class Rig implements AutoCloseable {
         }
     }
 
-    /** Replaces any earlier cut. */
+    /**
+     * Replaces any earlier cut. Clients can still reach a server that has lost its peers, which is when it could give a
+     * stale answer.
+     */
     void cut(BiPredicate<String, String> blocks) {
+        cutAny((from, to) ->
+                !from.equals(BrokenLink.CLIENTS) && !to.equals(BrokenLink.CLIENTS) && blocks.test(from, to));
+    }
+
+    /** Also asks about {@link BrokenLink#CLIENTS}. */
+    void cutAny(BiPredicate<String, String> blocks) {
         Map<String, Long> pids = new HashMap<>();
         servers.forEach(server -> pids.put(server, cluster.pid(server)));
         switchboard.cut(pids, blocks);

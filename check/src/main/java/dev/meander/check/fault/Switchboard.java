@@ -2,6 +2,7 @@ package dev.meander.check.fault;
 
 import com.google.common.net.HostAndPort;
 import dev.meander.check.fault.Sockets.Ports;
+import dev.meander.check.history.Event.BrokenLink;
 import dev.meander.check.load.Tasks;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,12 +20,11 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A loopback proxy in front of each server. A cut holds back the bytes that flow one way between two servers, and the
- * end of their connection too, so that neither is told. Clients are never cut off: they can still reach a server that
- * has lost its peers, which is when it could give a stale answer.
+ * A loopback proxy in front of each server. A cut holds back the bytes that flow one way between two parties, and the
+ * end of their connection too, so that neither is told. All callers that are no server are one party, {@link
+ * BrokenLink#CLIENTS}.
  */
 final class Switchboard implements AutoCloseable {
-    private static final String CLIENT = "";
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 
     private record Cut(Map<String, Long> pids, BiPredicate<String, String> blocks) {}
@@ -46,7 +46,7 @@ final class Switchboard implements AutoCloseable {
         }
     }
 
-    /** From its return, nothing passes from one server to another if the test holds for them, in that order. */
+    /** From its return, nothing passes from one party to another if the test holds for them, in that order. */
     void cut(Map<String, Long> pids, BiPredicate<String, String> blocks) {
         List<Line> existing = List.copyOf(lines);
         Map<Ports, String> owners = Sockets.of(pids);
@@ -122,7 +122,7 @@ final class Switchboard implements AutoCloseable {
         String identify(Map<Ports, String> owners) {
             String known = caller;
             if (known == null) {
-                known = owners.getOrDefault(new Ports(front.getPort(), front.getLocalPort()), CLIENT);
+                known = owners.getOrDefault(new Ports(front.getPort(), front.getLocalPort()), BrokenLink.CLIENTS);
                 caller = known;
             }
             return known;
@@ -135,9 +135,7 @@ final class Switchboard implements AutoCloseable {
             }
             String known = caller;
             String other = known == null ? identify(Sockets.of(now.pids)) : known;
-            return !other.equals(CLIENT)
-                    && !other.equals(callee)
-                    && (inbound ? now.blocks.test(other, callee) : now.blocks.test(callee, other));
+            return !other.equals(callee) && (inbound ? now.blocks.test(other, callee) : now.blocks.test(callee, other));
         }
 
         void close() {

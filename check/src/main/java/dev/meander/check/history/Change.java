@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param item {@code layer/id}
  * @param place null for a delete
- * @param value unique to this write, so that every copy in an answer names the write that made it
+ * @param value empty, or unique to this write, so that a copy in an answer names the write that made it
  */
 public record Change(String item, @Nullable Place place, String value, Condition condition, long ifVersion) {
     public enum Condition {
@@ -15,6 +15,10 @@ public record Change(String item, @Nullable Place place, String value, Condition
         ABSENT,
         PRESENT,
         VERSION
+    }
+
+    public Change emptied() {
+        return new Change(item, place, "", condition, ifVersion);
     }
 
     public Change when(Condition wanted, long version) {

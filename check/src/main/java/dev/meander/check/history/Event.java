@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One line of the record. Times are nanoseconds since the run began, on one monotonic clock. */
@@ -19,14 +20,16 @@ public sealed interface Event {
 
     enum Role {
         LOAD,
-        /** Made during an outage, with a long timeout, to see what serves. */
+        /** A row of an import's batch. */
+        IMPORT,
+        /** Made during a fault, with a long timeout, to see what serves. */
         PROBE,
         /** Made after the last write, on a healed cluster. */
         FINAL
     }
 
-    /** What every call has. */
-    record Call(Role role, boolean http, long start, long end, String outcome, String message) {
+    /** What every call has. {@code timeout} is 0 where no bound is promised for the whole call. */
+    record Call(Role role, boolean http, long start, long end, long timeout, String outcome, String message) {
         public boolean ok() {
             return outcome.equals(OK);
         }
@@ -59,7 +62,10 @@ public sealed interface Event {
             double distanceError,
             @Nullable Route route) implements Event {}
 
-    record Range(long id, String kind, Cells cells, List<String> replicas, List<String> learners) {}
+    /** How many items the query would give. An export of one layer stands for that layer's count. */
+    record Count(Query query, Call call, long items) implements Event {}
+
+    record Range(long id, String kind, Cells cells, String leader, List<String> replicas, List<String> learners) {}
 
     /** One status. {@code current} is false if the control range did not answer. */
     record Layout(long at, boolean current, List<Range> ranges, long splits, long merges, long moves) implements Event {
@@ -88,6 +94,31 @@ public sealed interface Event {
         /** From this long after a majority is lost, its leases have run out and writes are refused. */
         public static final Duration GRACE = Duration.ofSeconds(5);
     }
+
+    /**
+     * From start to end nothing passed between these two, in one direction or both.
+     *
+     * @param from a server, or {@link #CLIENTS}
+     * @param problems all that statuses listed meanwhile
+     */
+    record BrokenLink(String from, String to, long start, long end, List<String> problems) implements Event {
+        /** As {@code status} calls them. */
+        public static final String CLIENTS = "some clients";
+
+        /** Within this time a way round has been found. */
+        public static final Duration GRACE = Duration.ofSeconds(5);
+
+        /** Within this time {@code status} names a link that writes need. */
+        public static final Duration NOTICE = Duration.ofSeconds(20);
+
+        public boolean isNamed() {
+            Pattern link = Pattern.compile("^Broken links.*\\b" + from + " to " + to + "\\b");
+            return problems.stream().anyMatch(problem -> link.matcher(problem).find());
+        }
+    }
+
+    /** What the servers' own counters say was put to the test. No verdict rests on it. */
+    record Tally(Promise promise, String what, long amount) implements Event {}
 
     /** Something that had to happen, such as a recovery, and whether it did. */
     record Expectation(Promise promise, String what, boolean met, String detail, long at) implements Event {}

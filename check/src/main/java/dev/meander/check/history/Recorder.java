@@ -13,11 +13,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes the record as JSON Lines, from any thread, and reads it back. */
 public final class Recorder implements AutoCloseable {
-    private static final JsonMapper JSON = new JsonMapper();
+    /** Records of earlier versions lack some fields. */
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build();
 
     private final long origin = System.nanoTime();
     private final BufferedWriter out;

@@ -4,11 +4,13 @@ import static dev.meander.check.history.Promise.DURABLE;
 import static dev.meander.check.history.Promise.EXACT;
 import static dev.meander.check.history.Promise.MOVES;
 import static dev.meander.check.history.Promise.WHOLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Sets;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Layout;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Role;
@@ -72,6 +74,33 @@ final class AnswerRules {
         }
     }
 
+    /** A count takes in every item that had to be inside, and at most those that may have been. */
+    void judge(Count count) {
+        Query query = count.query();
+        Call call = count.call();
+        if (!call.ok()) {
+            return;
+        }
+        Vector centre = query.centre().vector();
+        double inner = Place.chordOf(query.radius() - TOLERANCE);
+        double outer = Place.chordOf(query.radius() + TOLERANCE);
+        long least = 0;
+        long most = 0;
+        for (Life life : history.lives.values()) {
+            if (life.everWithin(centre, outer) && inLayers(query, life.layer)) {
+                List<State> possible = life.during(call.start(), call.end());
+                least += allInside(possible, centre, inner) ? 1 : 0;
+                most += possible.stream().anyMatch(state -> allInside(List.of(state), centre, outer)) ? 1 : 0;
+            }
+        }
+        verdicts.count(EXACT, query.searches() ? "counts of a circle" : "counts of a layer", 1);
+        verdicts.count(EXACT, "counts that only one number fits", least == most);
+        if (count.items() < least || count.items() > most) {
+            verdicts.violated(
+                    EXACT, call.start(), query + " counted " + count.items() + ", not " + least + " to " + most);
+        }
+    }
+
     /**
      * A write in doubt may have happened or not, but the export, through the homes, and the ground must say the same.
      */
@@ -94,6 +123,7 @@ final class AnswerRules {
         verdicts.exercised(EXACT, "searches answered", searched ? 1 : 0);
         verdicts.count(EXACT, "  through HTTP", searched && call.http());
         verdicts.count(EXACT, "  nearest N", searched && query.kind() == Kind.NEAREST);
+        verdicts.count(EXACT, "  without values", searched && query.bare());
         verdicts.count(EXACT, "  streamed in several pages", searched && read.pages() > 1);
         verdicts.count(EXACT, "exports", call.ok() && query.kind() == Kind.EXPORT);
         verdicts.count(EXACT, "items in answers", read.copies().length);
@@ -112,13 +142,26 @@ final class AnswerRules {
         if (!wanted || query.centre().metersTo(copy.place()) > query.radius() + TOLERANCE) {
             wrong(EXACT, read, "has what was not asked for: " + copy);
         }
-        State state = history.puts.get(copy.value());
-        if (state != null && !state.possible(read.call().start(), read.call().end())) {
+        List<State> origins = history.origins(copy);
+        if (origins.isEmpty()) {
+            return;
+        }
+        if (query.bare() ? !copy.value().isEmpty() : origins.stream().noneMatch(state -> hasValueOf(copy, state))) {
+            wrong(EXACT, read, "has the wrong value in " + copy);
+        }
+        if (origins.stream()
+                .noneMatch(
+                        state -> state.possible(read.call().start(), read.call().end()))) {
+            State state = origins.getFirst();
             String when = state.sent > read.call().end()
                     ? "was not yet written"
                     : "had been replaced for " + (read.call().start() - state.replaced) / 1000 + " us";
             wrong(MOVES, read, "has " + copy + ", which " + when);
         }
+    }
+
+    private static boolean hasValueOf(Copy copy, State state) {
+        return Objects.requireNonNull(state.write).change().value().equals(copy.value());
     }
 
     private void judgeOrder(Read read, List<Copy> rows) {
@@ -131,7 +174,7 @@ final class AnswerRules {
             Copy b = rows.get(i);
             // The run's layers are of one length, so whole names sort as layer, then id.
             boolean ordered = a.place().equals(b.place())
-                    ? a.item().compareTo(b.item()) <= 0
+                    ? Arrays.compareUnsigned(a.item().getBytes(UTF_8), b.item().getBytes(UTF_8)) <= 0
                     : query.centre().metersTo(a.place()) <= query.centre().metersTo(b.place()) + TOLERANCE;
             if (!ordered) {
                 wrong(EXACT, read, "has " + a + " before " + b);

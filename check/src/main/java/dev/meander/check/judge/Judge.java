@@ -1,11 +1,14 @@
 package dev.meander.check.judge;
 
 import dev.meander.check.history.Event;
+import dev.meander.check.history.Event.BrokenLink;
+import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Expectation;
 import dev.meander.check.history.Event.Fault;
 import dev.meander.check.history.Event.Layout;
 import dev.meander.check.history.Event.Outage;
 import dev.meander.check.history.Event.Read;
+import dev.meander.check.history.Event.Tally;
 import dev.meander.check.history.Promise;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -24,11 +27,15 @@ public final class Judge {
             answers.judge(read);
             routes.judge(read);
         }
+        history.all(Count.class).forEach(answers::judge);
         answers.judgeFinalAgreement();
+        new TimeoutRules(history, verdicts).judge();
         verdicts.count(Promise.WHOLE, "splits", growth(history, Layout::splits));
         verdicts.count(Promise.WHOLE, "merges", growth(history, Layout::merges));
         verdicts.count(Promise.WHOLE, "replica moves", growth(history, Layout::moves));
         history.all(Outage.class).forEach(outage -> new OutageRules(history, verdicts, outage).judge());
+        history.all(BrokenLink.class).forEach(link -> new LinkRules(history, verdicts, link).judge());
+        history.all(Tally.class).forEach(tally -> verdicts.count(tally.promise(), tally.what(), tally.amount()));
         history.all(Fault.class).forEach(fault -> verdicts.count(Promise.DURABLE, "faults: " + fault.kind(), 1));
         for (Expectation expected : history.all(Expectation.class)) {
             verdicts.count(expected.promise(), expected.what(), expected.met());

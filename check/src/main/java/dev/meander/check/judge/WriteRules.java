@@ -9,6 +9,7 @@ import dev.meander.check.history.Change.Condition;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Event.Write;
 import dev.meander.check.judge.Life.State;
 import java.util.Comparator;
@@ -39,6 +40,11 @@ final class WriteRules {
         verdicts.count(DURABLE, "  through HTTP", call.ok() && call.http());
         verdicts.count(DURABLE, "  deletes", call.ok() && change.place() == null);
         verdicts.count(DURABLE, "  conditional", call.ok() && change.condition() != Condition.NONE);
+        verdicts.count(
+                DURABLE,
+                "  of an empty value",
+                call.ok() && change.place() != null && change.value().isEmpty());
+        verdicts.count(DURABLE, "  rows of an import", call.ok() && call.role() == Role.IMPORT);
         verdicts.count(DURABLE, "conflicts", conflict);
         verdicts.count(DURABLE, "writes of unknown outcome", call.unknown());
         verdicts.count(WHOLE, "writes refused, which must never appear", !call.ok() && !call.unknown() && !conflict);
@@ -68,15 +74,17 @@ final class WriteRules {
     }
 
     private void judgeOrigin(Copy copy) {
-        Write refused = history.refused.get(copy.value());
-        State state = history.puts.get(copy.value());
+        if (!history.origins(copy).isEmpty()) {
+            return;
+        }
+        Write refused = history.refusalOf(copy);
+        List<State> alike = history.alike(copy);
         if (refused != null) {
-            verdicts.violated(WHOLE, refused.call().start(), "a refused write happened: " + refused);
-        } else if (state == null
-                || !Objects.requireNonNull(state.write).change().item().equals(copy.item())
-                || !copy.place().equals(state.place)) {
-            verdicts.violated(EXACT, state == null ? 0 : state.sent, "nobody wrote " + copy);
-        } else if (state.version != copy.version()) {
+            verdicts.violated(WHOLE, refused.call().start(), "a refused write happened, as " + copy + ": " + refused);
+        } else if (alike.isEmpty()) {
+            verdicts.violated(EXACT, 0, "nobody wrote " + copy);
+        } else {
+            State state = alike.getLast();
             verdicts.violated(
                     DURABLE, state.sent, "one write has two versions, " + state.version + " and that of " + copy);
         }

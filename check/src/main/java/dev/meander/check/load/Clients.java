@@ -4,6 +4,7 @@ import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Condition;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
+import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Event.Write;
@@ -17,10 +18,12 @@ import dev.meander.check.load.Door.Saved;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -34,14 +37,15 @@ public final class Clients implements AutoCloseable {
     /** Small, so that modest answers take many pages. */
     private static final int PAGE_BYTES = 4096;
 
+    private static final Duration LAYOUT_PATIENCE = Duration.ofSeconds(15);
     private static final double HTTP_SHARE = 0.15;
 
     /** A read, with what it showed. */
     record Seen(Read read, List<Row> rows) {}
 
     private final Recorder recorder;
-    private final List<Door> hasty = new ArrayList<>();
-    private final Door patient;
+    private final List<JavaDoor> hasty = new ArrayList<>();
+    private final JavaDoor patient;
     private final @Nullable Door http;
     private final AtomicLong values = new AtomicLong();
 
@@ -51,9 +55,10 @@ public final class Clients implements AutoCloseable {
             Function<ClientOptions, MeanderClient> connect,
             @Nullable URI gateway) {
         this.recorder = recorder;
-        hasty.add(new JavaDoor(connect.apply(options.withTimeout(LOAD_TIMEOUT))));
-        hasty.add(new JavaDoor(connect.apply(options.withTimeout(LOAD_TIMEOUT).withPageBytes(PAGE_BYTES))));
-        patient = new JavaDoor(connect.apply(options));
+        hasty.add(new JavaDoor(connect.apply(options.withTimeout(LOAD_TIMEOUT)), LOAD_TIMEOUT));
+        hasty.add(
+                new JavaDoor(connect.apply(options.withTimeout(LOAD_TIMEOUT).withPageBytes(PAGE_BYTES)), LOAD_TIMEOUT));
+        patient = new JavaDoor(connect.apply(options), options.timeout());
         http = gateway == null ? null : new HttpDoor(gateway);
     }
 
@@ -78,6 +83,47 @@ public final class Clients implements AutoCloseable {
         return read(query, role, patient);
     }
 
+    void count(Query query, RandomGenerator random) {
+        JavaDoor door = hasty.get(random.nextInt(hasty.size()));
+        long start = recorder.now();
+        try {
+            long items = door.count(query);
+            recorder.add(new Count(query, ended(Role.LOAD, door, start, false, null), items));
+        } catch (MeanderException e) {
+            recorder.add(new Count(query, ended(Role.LOAD, door, start, false, e), 0));
+        }
+    }
+
+    /** Gives those that are not known to be saved. */
+    List<Change> batch(List<Change> changes) {
+        long start = recorder.now();
+        List<Outcome> outcomes = patient.batch(changes);
+        List<Change> failed = new ArrayList<>();
+        for (int i = 0; i < changes.size(); i++) {
+            Outcome outcome = outcomes.get(i);
+            Call call = ended(Role.IMPORT, patient, start, false, outcome.error());
+            recorder.add(new Write(changes.get(i), call, outcome.version(), call.ok() ? outcome.existed() : null));
+            if (!call.ok()) {
+                failed.add(changes.get(i));
+            }
+        }
+        return failed;
+    }
+
+    /** Asks for a layout and waits a while for it. Importing is safe whether or not it is made. */
+    void layOut(List<Change> sample, long items) {
+        AtomicBoolean asked = new AtomicBoolean();
+        Tasks.within(LAYOUT_PATIENCE, () -> {
+            try {
+                boolean done = asked.get() ? patient.client().isLaidOut() : patient.layOut(sample, items);
+                asked.set(true);
+                return done;
+            } catch (MeanderException e) {
+                return false;
+            }
+        });
+    }
+
     private Door anyDoor(RandomGenerator random) {
         return http != null && random.nextDouble() < HTTP_SHARE ? http : hasty.get(random.nextInt(hasty.size()));
     }
@@ -87,9 +133,9 @@ public final class Clients implements AutoCloseable {
         Write write;
         try {
             Saved saved = door.write(change);
-            write = new Write(change, ended(role, door, start, null), saved.version(), saved.existed());
+            write = new Write(change, ended(role, door, start, true, null), saved.version(), saved.existed());
         } catch (MeanderException e) {
-            write = new Write(change, ended(role, door, start, e), 0, null);
+            write = new Write(change, ended(role, door, start, true, e), 0, null);
         }
         recorder.add(write);
         return write;
@@ -98,12 +144,14 @@ public final class Clients implements AutoCloseable {
     private Seen read(Query query, Role role, Door door) {
         long start = recorder.now();
         Rows answer = new Rows(List.of(), 0, null);
+        // Any larger search may come in parts, each with a timeout of its own.
+        boolean bounded = query.kind() == Kind.GET || role == Role.PROBE;
         Call call;
         try {
             answer = door.read(query);
-            call = ended(role, door, start, null);
+            call = ended(role, door, start, bounded, null);
         } catch (MeanderException e) {
-            call = ended(role, door, start, e);
+            call = ended(role, door, start, bounded, e);
         }
         int[] copies = answer.rows().stream()
                 .mapToInt(row -> recorder.number(row.item(), row.place(), row.value(), row.version()))
@@ -118,12 +166,13 @@ public final class Clients implements AutoCloseable {
         return new Seen(read, answer.rows());
     }
 
-    private Call ended(Role role, Door door, long start, @Nullable MeanderException failure) {
+    private Call ended(Role role, Door door, long start, boolean bounded, @Nullable MeanderException failure) {
         return new Call(
                 role,
                 door instanceof HttpDoor,
                 start,
                 recorder.now(),
+                bounded ? door.timeout().toNanos() : 0,
                 failure == null ? Event.OK : failure.code().label(),
                 failure == null ? "" : String.valueOf(failure.getMessage()));
     }

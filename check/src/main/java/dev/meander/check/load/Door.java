@@ -4,6 +4,7 @@ import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ interface Door extends AutoCloseable {
     Saved write(Change change);
 
     Rows read(Query query);
+
+    /** Zero if it is not known. */
+    Duration timeout();
 
     @Override
     void close();

@@ -1,5 +1,6 @@
 package dev.meander.check.load;
 
+import com.google.common.net.UrlEscapers;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Route;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Calls through a gateway. The run's layers and ids need no percent-encoding. */
+/** Calls through a gateway. The run's layers need no percent-encoding. */
 final class HttpDoor implements Door {
     private static final JsonMapper JSON = new JsonMapper();
 
@@ -64,11 +65,17 @@ final class HttpDoor implements Door {
                         + query.centre().lon())
                 .append("&radius_m=" + query.radius())
                 .append(query.limit() > 0 ? "&limit=" + query.limit() : "")
-                .append(query.kind() == Kind.SORTED ? "&sort=distance" : "");
+                .append(query.kind() == Kind.SORTED ? "&sort=distance" : "")
+                .append(query.bare() ? "&values=false" : "");
         query.layers().forEach(layer -> path.append("&layer=").append(layer));
         JsonNode reply = send("GET", path.toString(), null);
         return new Rows(
                 reply.required("items").valueStream().map(HttpDoor::row).toList(), 1, route(reply.required("explain")));
+    }
+
+    @Override
+    public Duration timeout() {
+        return Duration.ZERO;
     }
 
     private List<Row> get(String item) {
@@ -83,7 +90,8 @@ final class HttpDoor implements Door {
     }
 
     private static String path(String item) {
-        return "/v1/layers/" + Query.layerOf(item) + "/items/" + Query.idOf(item);
+        return "/v1/layers/" + Query.layerOf(item) + "/items/"
+                + UrlEscapers.urlPathSegmentEscaper().escape(Query.idOf(item));
     }
 
     private static long version(JsonNode node) {
@@ -94,7 +102,7 @@ final class HttpDoor implements Door {
         return new Row(
                 item.required("layer").asString() + "/" + item.required("id").asString(),
                 new Place(item.required("lat").asDouble(), item.required("lon").asDouble()),
-                item.required("value").asString(),
+                item.path("value").asString(""),
                 version(item),
                 item.path("distance_m").asDouble(0));
     }

@@ -7,6 +7,7 @@ import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
+import dev.meander.check.history.Query.Kind;
 import dev.meander.client.Answer;
 import dev.meander.client.Explain;
 import dev.meander.client.Item;
@@ -14,33 +15,59 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Calls through the Java client. */
-record JavaDoor(MeanderClient client) implements Door {
+record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     @Override
     public Saved write(Change change) {
+        Outcome outcome = client.write(request(change));
+        return new Saved(outcome.version(), outcome.existed());
+    }
+
+    List<Outcome> batch(List<Change> changes) {
+        return client.batch(changes.stream().map(JavaDoor::request).toList());
+    }
+
+    /** Whether the layout is already made. */
+    boolean layOut(List<Change> sample, long items) {
+        double bytes = sample.stream()
+                .mapToInt(change -> (change.item() + change.value()).getBytes(UTF_8).length)
+                .average()
+                .orElse(0);
+        return client.layOut(sample.stream().map(JavaDoor::request).toList(), items, (long) (items * bytes));
+    }
+
+    long count(Query query) {
+        return query.kind() == Kind.EXPORT ? client.count(query.layers().getFirst()) : client.count(search(query));
+    }
+
+    private static Write request(Change change) {
         String layer = Query.layerOf(change.item());
         String id = Query.idOf(change.item());
         Place place = change.place();
         Write write = place == null
                 ? Write.delete(layer, id)
                 : Write.put(layer, id, place.lat(), place.lon(), change.value().getBytes(UTF_8));
-        Outcome outcome = client.write(
-                switch (change.condition()) {
-                    case NONE -> write;
-                    case ABSENT -> write.ifAbsent();
-                    case PRESENT -> write.ifPresent();
-                    case VERSION -> write.ifVersion(change.ifVersion());
-                });
-        return new Saved(outcome.version(), outcome.existed());
+        return switch (change.condition()) {
+            case NONE -> write;
+            case ABSENT -> write.ifAbsent();
+            case PRESENT -> write.ifPresent();
+            case VERSION -> write.ifVersion(change.ifVersion());
+        };
+    }
+
+    private static Search search(Query query) {
+        Search search = Search.circle(query.centre().lat(), query.centre().lon(), query.radius())
+                .layers(query.layers());
+        return query.bare() ? search.withoutValues() : search;
     }
 
     @Override
     public Rows read(Query query) {
-        Search search = Search.circle(query.centre().lat(), query.centre().lon(), query.radius())
-                .layers(query.layers());
+        Search search = search(query);
         List<Answer> pages = new ArrayList<>();
         List<Row> rows = new ArrayList<>();
         switch (query.kind()) {

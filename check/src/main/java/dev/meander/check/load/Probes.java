@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Calls with a purpose, beside the load. They have the client's full timeout. */
 public final class Probes {
+    private static final int GETTERS = 32;
+
     private final Clients clients;
     private final World world;
     private final AtomicInteger written = new AtomicInteger();
@@ -37,6 +39,14 @@ public final class Probes {
                 .ok();
     }
 
+    /** Saves a new item at this place, gets it, and deletes it. */
+    public void visit(Place place) {
+        String item = world.item("probe", written.getAndIncrement());
+        clients.write(clients.change(item, place), Role.PROBE);
+        clients.read(Query.get(item), Role.PROBE);
+        clients.write(clients.change(item, null), Role.PROBE);
+    }
+
     /** Exports, searches the whole globe and gets every item. False if a read failed or a write was still landing. */
     public boolean readEverything() {
         Seen exported = clients.read(Query.everything(Kind.EXPORT, world.layers()), Role.FINAL);
@@ -48,7 +58,8 @@ public final class Probes {
         }
         List<String> items = exported.rows().stream().map(Row::item).toList();
         Tasks.atOnce(
-                Lists.partition(items, 100), some -> some.forEach(item -> clients.read(Query.get(item), Role.FINAL)));
+                Lists.partition(items, items.size() / GETTERS + 1),
+                some -> some.forEach(item -> clients.read(Query.get(item), Role.FINAL)));
         return true;
     }
 

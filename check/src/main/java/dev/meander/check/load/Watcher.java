@@ -20,7 +20,7 @@ public final class Watcher implements AutoCloseable {
     private final MeanderClient client;
     private final Crew crew = new Crew(0);
     private final Map<String, Long> ids = new ConcurrentHashMap<>();
-    private volatile String trouble = "";
+    private volatile List<String> problems = List.of();
 
     /** Closes the client when it is closed. */
     public Watcher(Recorder recorder, MeanderClient client) {
@@ -34,16 +34,15 @@ public final class Watcher implements AutoCloseable {
         try {
             ClusterStatus status = client.status();
             recorder.add(layout(status));
-            trouble = status.getProblemsList().stream()
+            problems = status.getProblemsList().stream()
                     .map(ClusterStatus.Problem::getWhat)
-                    .toList()
-                    .toString();
+                    .toList();
             if (status.getCurrent()) {
                 status.getNodesList().forEach(node -> ids.put(node.getName(), node.getId()));
             }
             return Optional.of(status).filter(ClusterStatus::getCurrent);
         } catch (MeanderException e) {
-            trouble = "no status: " + e.getMessage();
+            problems = List.of("no status: " + e.getMessage());
             return Optional.empty();
         }
     }
@@ -75,8 +74,12 @@ public final class Watcher implements AutoCloseable {
     }
 
     /** What the last status said was wrong. */
+    public List<String> problems() {
+        return problems;
+    }
+
     public String trouble() {
-        return trouble;
+        return problems.toString();
     }
 
     private Layout layout(ClusterStatus status) {
@@ -91,6 +94,7 @@ public final class Watcher implements AutoCloseable {
                 range.getId(),
                 range.getKind(),
                 Cells.ofSpan(span.getStartCell(), span.getEndCell(), span.getEndHash()),
+                range.getLeader(),
                 List.copyOf(range.getReplicasList()),
                 List.copyOf(range.getLearnersList()));
     }

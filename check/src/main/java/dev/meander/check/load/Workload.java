@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The load. Each thread waits for its last call, so a slow cluster gets less of it. */
-public final class Workload implements AutoCloseable {
+public final class Workload implements Load {
     private static final int RESIDENTS = 1200;
     private static final int BOUNCERS = 90;
     private static final int TRAVELLERS = 60;
@@ -43,12 +43,13 @@ public final class Workload implements AutoCloseable {
         IntStream.range(0, RESIDENTS).forEach(i -> residences.add(World.inTown(i / 2, random)));
     }
 
-    /** Places of items that never move. */
-    public List<Place> residences() {
+    @Override
+    public List<Place> places() {
         return residences;
     }
 
     /** Writes the items that never move, and starts about this many calls a second. */
+    @Override
     public void start(double rate) {
         Tasks.atOnce(
                 Lists.partition(IntStream.range(0, RESIDENTS).boxed().toList(), 20),
@@ -61,9 +62,10 @@ public final class Workload implements AutoCloseable {
         for (int gate = 0; gate < GATES; gate++) {
             crew.repeat(0.25 * rate / GATES, new Gate(gate)::step);
         }
-        hire(SEARCHERS, 0.16 * rate, (i, random) -> clients.read(search(i, random), random));
-        hire(4, 0.01 * rate, (_, random) -> clients.read(wideSearch(random), random));
+        hire(SEARCHERS, 0.16 * rate, (i, random) -> clients.read(sometimesBare(search(i, random), random), random));
+        hire(4, 0.01 * rate, (_, random) -> clients.read(sometimesBare(wideSearch(random), random), random));
         hire(4, 0.02 * rate, (_, random) -> clients.read(anyGet(random), random));
+        hire(2, 0.005 * rate, (_, random) -> clients.count(anyCount(random), random));
         crew.repeat(0.2, random -> clients.read(Query.everything(Kind.EXPORT, world.layers()), random));
     }
 
@@ -76,7 +78,23 @@ public final class Workload implements AutoCloseable {
     }
 
     private void put(String kind, int number, Place place, RandomGenerator random) {
-        clients.write(clients.change(world.item(kind, number), place), random);
+        Change change = clients.change(world.item(kind, number), place);
+        clients.write(random.nextInt(8) == 0 ? change.emptied() : change, random);
+    }
+
+    /** Replies without values are packed in another way. */
+    static Query sometimesBare(Query search, RandomGenerator random) {
+        return random.nextInt(3) == 0 ? search.withoutValues() : search;
+    }
+
+    private Query anyCount(RandomGenerator random) {
+        return random.nextBoolean()
+                ? Query.everything(Kind.EXPORT, List.of(world.layers().get(random.nextInt(2))))
+                : Query.search(
+                        Kind.CIRCLE,
+                        World.inAnyTown(random),
+                        random.nextDouble(50, 2 * World.TOWN_METERS),
+                        world.layers());
     }
 
     /** Comes and goes, with conditions that hold about half the time. */

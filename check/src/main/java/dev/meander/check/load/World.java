@@ -23,6 +23,15 @@ public record World(String run) {
 
     static final Place STADIUM = new Place(52.5147, 13.39);
 
+    private static final int MAX_ID_BYTES = 512;
+    private static final List<String> ENDINGS = List.of("", "", "/..", " +%41", "\"\\", "\0", "?é#");
+
+    /** Longer than one byte can count. */
+    private static final String BEGINNING = "東京/".repeat(37);
+
+    /** They part within a character, and the last sorts first in UTF-8 but last in UTF-16. */
+    private static final List<String> FORKS = List.of("😀😀", "😀😁", "😀😀😀", "😀😁😀", "😀｡");
+
     List<String> layers() {
         return List.of(layer(0), layer(1));
     }
@@ -31,8 +40,15 @@ public record World(String run) {
         return "check-" + run + "-" + number % 2;
     }
 
+    /** In the first layer ids have odd endings. In the second they share a long beginning, but for a few visitors'. */
     String item(String kind, int number) {
-        return layer(number) + "/" + kind + number;
+        String id = kind + number;
+        if (number % 2 == 0) {
+            id += number % 38 == 0 ? "x".repeat(MAX_ID_BYTES - id.length()) : ENDINGS.get(number / 2 % ENDINGS.size());
+        } else if (!kind.equals("visitor") || number % 8 != 1) {
+            id = BEGINNING + FORKS.get(number / 2 % FORKS.size()) + id;
+        }
+        return layer(number) + "/" + id;
     }
 
     static Place town(int number) {

@@ -17,6 +17,7 @@ import dev.meander.check.history.Change.Condition;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Expectation;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Role;
@@ -24,6 +25,8 @@ import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each record begins with one item, saved at {@code HERE}. */
 class DoctoredAnswersTest {
@@ -231,6 +234,80 @@ class DoctoredAnswersTest {
         story.events.addAll(List.of(layout(2, 0), layout(5, 1)));
         story.read(CIRCLE, ok(3, 4));
         assertThat(story.broken()).containsExactly(EXACT, WHOLE);
+    }
+
+    @Test
+    void copiesWithoutValuesAreKnownByPlaceAndVersion() {
+        story.read(CIRCLE.withoutValues(), ok(3, 4), bare(first));
+        Copy empty = story.writeEmpty("a", HERE, ok(5, 6), 2);
+        story.read(CIRCLE, ok(7, 8), empty);
+        Copy doubtful = story.write("a", HERE, ended(9, 10, Event.UNKNOWN), 3);
+        story.write("a", HERE, ended(20, 21, Event.UNKNOWN), 4);
+        story.read(CIRCLE.withoutValues(), ok(11, 12), bare(doubtful));
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void aReplacedCopyWithoutItsValue() {
+        story.write("a", HERE, ok(3, 4), 2);
+        story.read(CIRCLE.withoutValues(), ok(5, 6), bare(first));
+        assertThat(story.broken()).containsExactly(MOVES);
+    }
+
+    @Test
+    void aValueThatIsLost() {
+        story.read(CIRCLE, ok(3, 4), bare(first));
+        assertThat(story.broken()).containsExactly(EXACT);
+    }
+
+    @Test
+    void aValueThatWasNotAskedFor() {
+        story.read(CIRCLE.withoutValues(), ok(3, 4), first);
+        assertThat(story.broken()).containsExactly(EXACT);
+    }
+
+    @Test
+    void aVersionThatIsUnpackedWrongly() {
+        story.read(CIRCLE.withoutValues(), ok(3, 4), new Copy(0, first.item(), HERE, "", 257));
+        assertThat(story.broken()).containsExactly(DURABLE);
+    }
+
+    @Test
+    void anIdThatIsJoinedWrongly() {
+        story.read(CIRCLE.withoutValues(), ok(3, 4), bare(first), new Copy(0, "bikes/aa", HERE, "", 1));
+        assertThat(story.broken()).containsExactly(EXACT);
+    }
+
+    @Test
+    void aRefusedWriteOfAnEmptyValueThatHappened() {
+        Copy refused = story.writeEmpty("a", HERE, ended(3, 4, Event.UNAVAILABLE), 2);
+        story.read(CIRCLE, ok(5, 6), refused);
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void tiesGoByUtf8AndNotByUtf16() {
+        Copy narrow = story.write("｡", HERE, ok(1, 2), 1);
+        Copy wide = story.write("😀", HERE, ok(1, 2), 1);
+        Query sorted = Query.search(Kind.SORTED, HERE, 500, List.of());
+        story.read(sorted, ok(3, 4), first, narrow, wide);
+        assertThat(story.broken()).isEmpty();
+        story.read(sorted, ok(5, 6), first, wide, narrow);
+        assertThat(story.broken()).containsExactly(EXACT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "2, true", "3, false"})
+    void aCountMayTakeInAnOverlappingWriteOrNot(long items, boolean right) {
+        story.write("b", NEAR, ok(3, 6), 1);
+        story.write("c", FAR, ok(1, 2), 1);
+        story.events.add(new Count(CIRCLE, ok(4, 5), items));
+        story.events.add(new Count(Query.everything(Kind.EXPORT, List.of("bikes")), ok(4, 5), items + 1));
+        assertThat(Judge.judge(story.events).of(EXACT).violations()).isEqualTo(right ? 0 : 2);
+    }
+
+    private static Copy bare(Copy copy) {
+        return new Copy(0, copy.item(), copy.place(), "", copy.version());
     }
 
     private static Call last() {

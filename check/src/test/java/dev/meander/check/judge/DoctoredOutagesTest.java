@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Event;
+import dev.meander.check.history.Event.BrokenLink;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Outage;
 import dev.meander.check.history.Event.Role;
@@ -23,8 +24,10 @@ import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Outages last from second 10 to second 30. */
+/** Outages and broken links last from second 10 to second 30. */
 class DoctoredOutagesTest {
     private final Story story = new Story();
 
@@ -100,6 +103,42 @@ class DoctoredOutagesTest {
     }
 
     @Test
+    void aBrokenLinkThatIsGoneAroundAndNamed() {
+        brokenLink("n2", "n4", "n1 to n5, n2 to n4");
+        story.write("a", FAR, call(Role.PROBE, 11, 12, Event.UNAVAILABLE, ""), 0);
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void aWriteThatFindsNoWayRound() {
+        brokenLink("n2", "n4", "n2 to n4");
+        story.write("a", FAR, probe(Event.UNKNOWN, ""), 0);
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
+    void aGetThatFindsNoWayRound() {
+        brokenLink(BrokenLink.CLIENTS, "n2", "some clients to n2");
+        story.read(Query.get("bikes/a"), probe(Event.UNAVAILABLE, ""));
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n2, n4, true", "some clients, n2, true", "n3, n4, false", "n2, n1, false", "some clients, n4, false"})
+    void aLinkMustBeNamedIfWritesNeedIt(String from, String to, boolean needed) {
+        brokenLink(from, to, from + " to " + to + "0");
+        assertThat(story.broken()).isEqualTo(needed ? List.of(WHOLE) : List.of());
+    }
+
+    @Test
+    void aCallThatOutlastsItsTimeout() {
+        story.write("a", HERE, new Call(Role.LOAD, false, 0, nanos(3.1), nanos(3), Event.UNKNOWN, ""), 0);
+        assertThat(story.broken()).isEmpty();
+        story.read(Query.get("bikes/a"), new Call(Role.LOAD, false, 0, nanos(6), nanos(3), Event.OK, ""));
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
     void anEmptyRecordProvesNothing() {
         assertThat(Judge.judge(List.of()).all())
                 .hasSize(5)
@@ -108,6 +147,13 @@ class DoctoredOutagesTest {
 
     private void outage(Promise promise, String... servers) {
         story.events.add(new Outage(promise, List.of(servers), nanos(10), nanos(30), layout(9, 0), layout(32, 0)));
+    }
+
+    private void brokenLink(String from, String to, String named) {
+        story.events.add(layout(20, 0));
+        story.write("saved", FAR, probe(Event.OK, ""), 1);
+        story.events.add(new BrokenLink(
+                from, to, nanos(10), nanos(30), List.of("Broken links, which writes go around: " + named + ".")));
     }
 
     private void traced(List<String> servers, Place covered) {

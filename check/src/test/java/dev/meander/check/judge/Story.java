@@ -26,7 +26,7 @@ final class Story {
 
     static final Place NEAR = new Place(10, 10.001);
 
-    /** On the second, where range 22 is on n4 to n6. */
+    /** On the second, where range 22 is on n4 to n6. Their first servers lead them, and n2 leads the home. */
     static final Place FAR = new Place(10, 100);
 
     final List<Event> events = new ArrayList<>();
@@ -44,7 +44,7 @@ final class Story {
     }
 
     static Call call(Role role, double start, double end, String outcome, String message) {
-        return new Call(role, false, nanos(start), nanos(end), outcome, message);
+        return new Call(role, false, nanos(start), nanos(end), 0, outcome, message);
     }
 
     static Layout layout(double at, long splits) {
@@ -53,8 +53,21 @@ final class Story {
                 nanos(at),
                 true,
                 List.of(
-                        new Range(11, "ground", new Cells(0, border - 1), List.of("n1", "n2", "n3"), List.of()),
-                        new Range(22, "ground", new Cells(border, 6 * border), List.of("n4", "n5", "n6"), List.of())),
+                        new Range(11, "ground", new Cells(0, border - 1), "n1", List.of("n1", "n2", "n3"), List.of()),
+                        new Range(
+                                22,
+                                "ground",
+                                new Cells(border, 6 * border),
+                                "n4",
+                                List.of("n4", "n5", "n6"),
+                                List.of()),
+                        new Range(
+                                33,
+                                "home",
+                                new Cells(7 * border, Long.MAX_VALUE),
+                                "n2",
+                                List.of("n1", "n2", "n3"),
+                                List.of())),
                 splits,
                 0,
                 0);
@@ -69,6 +82,12 @@ final class Story {
         Change change = new Change("bikes/" + id, place, "w" + events.size(), condition, ifVersion);
         events.add(new Write(change, call, call.ok() ? version : 0, null));
         return new Copy(0, change.item(), place, change.value(), version);
+    }
+
+    Copy writeEmpty(String id, Place place, Call call, long version) {
+        Change change = new Change("bikes/" + id, place, "", Condition.NONE, 0);
+        events.add(new Write(change, call, call.ok() ? version : 0, null));
+        return new Copy(0, change.item(), place, "", version);
     }
 
     void read(Query query, Call call, Copy... shown) {
