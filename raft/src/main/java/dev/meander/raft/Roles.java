@@ -1,0 +1,283 @@
+package dev.meander.raft;
+
+import dev.meander.wire.RaftMessage;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's changes of term and role, and the rules for granting votes. It hands each event to the present role. */
+final class Roles {
+    /** After a split vote: the time that the other voters get to decide it. */
+    private static final int TIE_TICKS = 3;
+
+    private final long self;
+    private final int electionTicks;
+    private final RandomGenerator random;
+    private final Log log;
+    private final Ledger ledger;
+    private final Outbox outbox;
+
+    // At most one role is set. None is while it waits to hear of a leader.
+    private @Nullable Leader leading;
+    private @Nullable Follower following;
+    private @Nullable Election election;
+
+    private int timeoutTicks;
+    private int ticksToCampaign;
+    // While positive, a leader is presumed alive and no vote is granted.
+    private int loyalTicks;
+    private boolean owesVote;
+    private long lastRound;
+
+    Roles(long self, long savedTerm, Log log, Ledger ledger, Outbox outbox, int electionTicks, RandomGenerator random) {
+        this.self = self;
+        this.log = log;
+        this.ledger = ledger;
+        this.outbox = outbox;
+        this.electionTicks = electionTicks;
+        this.random = random;
+        // It may have answered a leader just before it restarted. Term 1 never has a leader.
+        loyalTicks = savedTerm <= 1 ? 0 : electionTicks;
+        resetTimer();
+    }
+
+    void tick() {
+        if (leading != null) {
+            leading.tick();
+            stepDownIfFinished();
+            return;
+        }
+        loyalTicks = Math.max(0, loyalTicks - 1);
+        if (election != null) {
+            election.tick();
+            if (!ledger.termIsDurable()) {
+                // Its requests have yet to leave, so a slow disk must not use up the election's time.
+                return;
+            }
+        }
+        if (--ticksToCampaign <= 0) {
+            dropRole();
+            resetTimer();
+            if (log.mayCampaign(self)) {
+                startElection(Election.Kind.PRE_VOTE);
+            }
+        }
+    }
+
+    void heard(long replica, int ticksAgo) {
+        if (leading != null) {
+            leading.heard(replica, ticksAgo);
+        } else if (replica == leader()) {
+            loyalTicks = Math.max(0, electionTicks - ticksAgo);
+            ticksToCampaign = timeoutTicks - ticksAgo;
+        }
+    }
+
+    void step(RaftMessage message) {
+        switch (message.getType()) {
+            case PRE_VOTE -> onPreVote(message);
+            case VOTE -> onVote(message);
+            case PRE_VOTE_REPLY, VOTE_REPLY -> onVoteReply(message);
+            case APPEND, HEARTBEAT -> onLeaderMessage(message);
+            case APPEND_REPLY, HEARTBEAT_REPLY -> {
+                if (catchUpTo(message.getTerm()) && leading != null) {
+                    leading.onReply(message);
+                }
+            }
+            case CAMPAIGN_NOW -> {
+                if (catchUpTo(message.getTerm()) && following != null && message.getRound() >= following.round()) {
+                    campaign();
+                }
+            }
+            case UNKNOWN, UNRECOGNIZED -> {}
+        }
+    }
+
+    void flush(Output output) {
+        ledger.flush(output);
+        outbox.flush(output);
+        if (owesVote && ledger.termIsDurable()) {
+            owesVote = false;
+            output.send(outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote()));
+        }
+        if (leading != null) {
+            leading.flush(output);
+            stepDownIfFinished();
+        } else if (following != null) {
+            following.flush(output);
+        } else if (election != null) {
+            election.flush(output);
+        }
+    }
+
+    void persisted(long token) {
+        ledger.persisted(token);
+        if (leading != null) {
+            leading.advanceCommit();
+        } else if (following != null) {
+            following.commitWhatBothSynced();
+        } else if (election != null) {
+            advanceIfWon(election);
+        }
+    }
+
+    void campaign() {
+        if (leading == null && log.mayCampaign(self)) {
+            startElection(Election.Kind.TRANSFER);
+        }
+    }
+
+    /** A snapshot is about to take the place of the log up to this entry. */
+    void beforeRestore(long index, long term) {
+        catchUpTo(term);
+        if (following == null || !log.holds(index, term)) {
+            // What the leader was known to agree with is gone. Its next message starts afresh.
+            dropRole();
+        }
+        resetTimer();
+    }
+
+    /** Null unless this replica leads. */
+    @Nullable
+    Leader leading() {
+        return leading;
+    }
+
+    long leader() {
+        if (leading != null) {
+            return self;
+        }
+        return following == null ? 0 : following.leader();
+    }
+
+    private void onLeaderMessage(RaftMessage message) {
+        if (!catchUpTo(message.getTerm())) {
+            // A replica whose term ran ahead gets no votes and takes no entries until the leader learns of it.
+            if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, message.getFrom())
+                        .setRejected(true);
+            }
+            return;
+        }
+        if (leading != null) {
+            throw new IllegalStateException("two leaders in term " + ledger.term());
+        }
+        if (following == null) {
+            dropRole();
+            following = new Follower(message.getFrom(), log, ledger, outbox);
+        }
+        if (loyalTicks != electionTicks) {
+            loyalTicks = electionTicks;
+            resetTimer();
+        }
+        if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+            following.onHeartbeat(message);
+        } else {
+            following.onAppend(message);
+        }
+    }
+
+    private void onPreVote(RaftMessage request) {
+        int lead = log.compareEnd(request.getIndex(), request.getLogTerm());
+        if (request.getTerm() <= ledger.term()) {
+            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setRejected(true);
+        } else if (lead >= 0 && !isLoyal()) {
+            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setTerm(request.getTerm());
+            if (election != null && outranks(request)) {
+                election.yieldToRival();
+            }
+        }
+    }
+
+    // Learners vote too: the candidate may know of a promotion that has yet to reach them.
+    private void onVote(RaftMessage request) {
+        if (isLoyal() && !request.getTransfer()) {
+            return;
+        }
+        if (!catchUpTo(request.getTerm())) {
+            outbox.queue(RaftMessage.Type.VOTE_REPLY, request.getFrom()).setRejected(true);
+        } else if ((ledger.vote() == 0 || ledger.vote() == request.getFrom())
+                && log.compareEnd(request.getIndex(), request.getLogTerm()) >= 0) {
+            ledger.set(ledger.term(), request.getFrom());
+            owesVote = true;
+            resetTimer();
+        } else if (election != null && !election.isPreVote() && !outranks(request)) {
+            // Of two candidates for one term the greater tries again soon, so that a tie costs no whole time-out.
+            ticksToCampaign = Math.min(ticksToCampaign, TIE_TICKS);
+        }
+    }
+
+    private boolean outranks(RaftMessage rival) {
+        int lead = log.compareEnd(rival.getIndex(), rival.getLogTerm());
+        return lead > 0 || (lead == 0 && rival.getFrom() > self);
+    }
+
+    private void onVoteReply(RaftMessage reply) {
+        if (reply.getRejected()) {
+            catchUpTo(reply.getTerm());
+        } else if (election != null
+                && election.isPreVote() == (reply.getType() == RaftMessage.Type.PRE_VOTE_REPLY)
+                && election.term() == reply.getTerm()) {
+            election.grant(reply.getFrom());
+            advanceIfWon(election);
+        }
+    }
+
+    private void startElection(Election.Kind kind) {
+        dropRole();
+        resetTimer();
+        if (kind != Election.Kind.PRE_VOTE) {
+            ledger.set(ledger.term() + 1, self);
+            owesVote = false;
+        }
+        election = new Election(kind, self, log, ledger, outbox);
+        advanceIfWon(election);
+    }
+
+    private void advanceIfWon(Election attempt) {
+        if (!attempt.won()) {
+            return;
+        }
+        if (attempt.isPreVote()) {
+            startElection(Election.Kind.VOTE);
+        } else {
+            dropRole();
+            loyalTicks = 0;
+            leading = new Leader(self, log, ledger, outbox, electionTicks, lastRound, attempt.granted());
+        }
+    }
+
+    /** Adopts a higher term. Returns false if the given one is past. */
+    private boolean catchUpTo(long term) {
+        if (term > ledger.term()) {
+            dropRole();
+            ledger.set(term, 0);
+            owesVote = false;
+        }
+        return term == ledger.term();
+    }
+
+    private void stepDownIfFinished() {
+        if (leading != null && leading.finished()) {
+            dropRole();
+        }
+    }
+
+    private void dropRole() {
+        if (leading != null) {
+            lastRound = leading.round();
+            resetTimer();
+        }
+        leading = null;
+        following = null;
+        election = null;
+    }
+
+    private boolean isLoyal() {
+        return leading != null || loyalTicks > 0;
+    }
+
+    private void resetTimer() {
+        timeoutTicks = electionTicks + random.nextInt(electionTicks / 2 + 1);
+        ticksToCampaign = timeoutTicks;
+    }
+}
