@@ -45,26 +45,6 @@ final class GroundCaller {
 
     record Step(Key key, Change change, Sender sender, long beganNanos) {}
 
-    static final class Probe {
-        final Key key;
-        final long beganNanos;
-        final Consumer<@Nullable Failure> verdict;
-        int failures;
-        /** Some replica has seen no want of a majority. */
-        boolean disputed;
-
-        boolean leaderRefused;
-
-        @Nullable
-        Failure refusal;
-
-        Probe(Key key, long beganNanos, Consumer<@Nullable Failure> verdict) {
-            this.key = key;
-            this.beganNanos = beganNanos;
-            this.verdict = verdict;
-        }
-    }
-
     private final Services services;
     private final Replicas replicas;
     private final StepService local;

@@ -4,10 +4,8 @@ import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
-import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
-import dev.meander.server.home.GroundCaller.Probe;
 import dev.meander.server.home.GroundCaller.Step;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -19,16 +17,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes steps to the leader of one ground range, in batches, until each has been taken. After a failure it searches for
- * the leader with empty requests, ever more slowly, and the steps wait here.
+ * Takes steps to the leader of one ground range, in batches, until each has been taken. While the leader is lost
+ * only empty requests go, and the steps wait here.
  */
 final class GroundTarget {
     private static final long LATELY_NANOS = 2_500_000_000L;
-    private static final long MIN_REST_NANOS = 25_000_000L;
-    /** A write that waits for a verdict needs several failures in turn, and must have it before its client gives up. */
-    private static final long MAX_PROBED_REST_NANOS = 100_000_000L;
-
-    private static final long MAX_REST_NANOS = 500_000_000L;
     private static final int MAX_REQUEST_BYTES = 256 << 10;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -46,14 +39,13 @@ final class GroundTarget {
 
     private final Services services;
     private final GroundCaller caller;
+    private final GroundLeader leader;
     private final GroundPace pace = new GroundPace();
     private final List<Call> calls = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
     private List<Probe> probes = new ArrayList<>();
     private RangeHint hint;
     private Key key;
-    /** The node to try next. */
-    private long node;
 
     /** Why the range last said that it was unavailable, until it has a leader again. */
     private @Nullable String cause;
@@ -64,11 +56,7 @@ final class GroundTarget {
     private long answeredNanos;
 
     private long probedNanos = LONG_AGO;
-    private long lostNanos;
-    private int turn;
     private boolean due;
-    private boolean lost;
-    private boolean resting;
     private boolean probing;
 
     GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
@@ -77,11 +65,11 @@ final class GroundTarget {
         this.hint = hint;
         this.key = key;
         this.answeredNanos = services.loop().nanos();
-        this.node = hint.getLeader() != 0 ? hint.getLeader() : nextVoter(0);
+        this.leader = new GroundLeader(services.loop(), hint, this::flushSoon);
     }
 
     boolean isIdle() {
-        return calls.isEmpty() && steps.isEmpty() && probes.isEmpty() && !probing && !resting;
+        return calls.isEmpty() && steps.isEmpty() && probes.isEmpty() && !probing && !leader.isResting();
     }
 
     boolean heardLately(long nowNanos) {
@@ -130,23 +118,23 @@ final class GroundTarget {
         // A server that still answers will say so itself if it loses the lead.
         if (!calls.isEmpty()
                 && !probing
-                && !lost
-                && isSilent(node)
+                && !leader.isLost()
+                && isSilent(leader.node())
                 && pace.suspects(calls.getFirst().sentNanos, probedNanos, nowNanos)) {
-            sendProbe(nextVoter(node));
+            sendProbe(leader.nextVoter(hint));
         }
     }
 
     void flush() {
         due = false;
-        if (resting) {
+        if (leader.isResting()) {
             return;
         }
-        if (!steps.isEmpty() && !lost && mayCall()) {
+        if (!steps.isEmpty() && !leader.isLost() && mayCall()) {
             sendWhatFits();
         }
-        if (!probing && !resting && (!probes.isEmpty() || (lost && !steps.isEmpty()))) {
-            sendProbe(node);
+        if (!probing && !leader.isResting() && (!probes.isEmpty() || (leader.isLost() && !steps.isEmpty()))) {
+            sendProbe(leader.node());
         }
     }
 
@@ -183,14 +171,13 @@ final class GroundTarget {
     }
 
     /** Steps on their way to any other node will not be answered in time. */
-    private void lead(long leader) {
-        if (leader != node) {
+    private void lead(long node) {
+        if (node != leader.node()) {
             pace.leaderChanged();
         }
-        node = leader;
-        lost = false;
+        leader.found(node);
         cause = null;
-        calls.removeIf(call -> call.node != leader && steps.addAll(call.steps));
+        calls.removeIf(call -> call.node != node && steps.addAll(call.steps));
         flushSoon();
     }
 
@@ -202,10 +189,9 @@ final class GroundTarget {
     }
 
     private void sendWhatFits() {
-        GroundLink link = link(node);
-        if (calls.isEmpty() && isSilent(node)) {
-            node = nextVoter(node);
-            rest();
+        GroundLink link = link(leader.node());
+        if (calls.isEmpty() && isSilent(leader.node())) {
+            leader.missed(leader.nextVoter(hint), !probes.isEmpty());
             return;
         }
         int sent = 0;
@@ -229,7 +215,7 @@ final class GroundTarget {
     }
 
     private void sendSteps(@Nullable GroundLink link, List<Step> batch, int bytes) {
-        Call call = new Call(node, services.loop().nanos(), batch);
+        Call call = new Call(leader.node(), services.loop().nanos(), batch);
         calls.add(call);
         StepRequest.Builder request = request(batch.getFirst().key());
         batch.forEach(step -> request.addSteps(step.change()));
@@ -299,21 +285,12 @@ final class GroundTarget {
         }
     }
 
-    /** One replica's word is not enough: it may be the one that is cut off, and a detour may yet reach the leader. */
     private void refuseOrRetry(Probe probe, long asked, Failure failure) {
-        if (failure.getCode() == Failure.Code.UNAVAILABLE || failure.getCode() == Failure.Code.OVERLOADED) {
-            probe.refusal = failure.toBuilder().clearHints().build();
-            probe.leaderRefused |= asked == hint.getLeader();
-        }
-        probe.disputed |= failure.getCode() == Failure.Code.MISROUTED;
-        boolean askedAll = ++probe.failures > hint.getRange().getMembers().getVotersCount();
-        boolean overdue = services.loop().nanos() - probe.beganNanos > GroundCaller.NO_MAJORITY_NANOS;
-        if (askedAll && probe.refusal != null && (overdue || !probe.disputed || probe.leaderRefused)) {
-            probe.verdict.accept(probe.refusal);
-        } else if (askedAll && overdue) {
-            probe.verdict.accept(Wire.failure(Failure.Code.UNAVAILABLE, "range " + id() + " has no majority"));
-        } else {
+        Failure refusal = probe.failed(hint, asked, failure, services.loop().nanos());
+        if (refusal == null) {
             caller.route(probe);
+        } else {
+            probe.verdict.accept(refusal);
         }
     }
 
@@ -333,36 +310,14 @@ final class GroundTarget {
             heardNanos = LONG_AGO;
             cause = failure.getMessage();
         }
-        if (hint.getTerm() == term && asked == node && !resting) {
-            node = failure.getCode() == Failure.Code.OVERLOADED ? asked : nextVoter(asked);
-            rest();
+        if (hint.getTerm() == term && asked == leader.node() && !leader.isResting()) {
+            long next = failure.getCode() == Failure.Code.OVERLOADED ? asked : leader.nextVoter(hint);
+            leader.missed(next, !probes.isEmpty());
         }
         // The range may have split or merged.
         List<Step> unsent = steps;
         steps = new ArrayList<>();
         unsent.forEach(caller::route);
-    }
-
-    private void rest() {
-        long now = services.loop().nanos();
-        lostNanos = lost ? lostNanos : now;
-        lost = true;
-        resting = true;
-        long longest = probes.isEmpty() ? MAX_REST_NANOS : MAX_PROBED_REST_NANOS;
-        services.loop().schedule(Math.clamp((now - lostNanos) / 8, MIN_REST_NANOS, longest), () -> {
-            resting = false;
-            flushSoon();
-        });
-    }
-
-    private long nextVoter(long other) {
-        List<Long> voters = hint.getRange().getMembers().getVotersList();
-        for (int tries = 1; ; tries++) {
-            long next = Ids.nodeOf(voters.get(Math.floorMod(turn++, voters.size())));
-            if (next != other || tries > voters.size()) {
-                return next;
-            }
-        }
     }
 
     private StepRequest.Builder request(Key about) {
