@@ -61,7 +61,10 @@ class StormScenarioTest {
         for (int i = 0; i < LOADERS; i++) {
             load(stage.cluster.addClient(options -> options));
         }
-        stage.world.runFor(LOAD_SECONDS * SECONDS);
+        for (int tenth = 0; tenth < 10 * LOAD_SECONDS; tenth++) {
+            stage.world.runFor(SECONDS / 10);
+            assertThat(sent).isLessThan(3 * offered);
+        }
         loading = false;
 
         long stored = stage.leader(key(bike(0), HOT))
@@ -74,7 +77,6 @@ class StormScenarioTest {
         assertThat(stage.cluster.total("elections_won")).isEqualTo(elections);
         assertThat(stored).isGreaterThan(3500L * LOAD_SECONDS);
         assertThat(steps).isLessThan((int) stored * 5 / 4);
-        assertThat(sent).isLessThan(3 * offered);
         stage.world.runFor(20 * SECONDS);
         long began = stage.world.now();
         stage.put(bike(0), HOT);
