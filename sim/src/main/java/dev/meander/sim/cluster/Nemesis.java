@@ -74,6 +74,7 @@ public final class Nemesis {
             case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
             case PAUSE -> pause(anyProcess(victim));
             case STUMBLE -> stumble(anyProcess(victim));
+            case SLOW_WORK -> later(victim.loop().dawdle());
             case ISOLATION -> later(isolate(victim, world.chance(0.3)));
             case AMBUSH -> ambush();
             case BROKEN_PAIR ->

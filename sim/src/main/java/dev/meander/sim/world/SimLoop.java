@@ -1,6 +1,7 @@
 package dev.meander.sim.world;
 
 import static dev.meander.sim.world.World.MICROS;
+import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
 import dev.meander.protocol.Loop;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
 /** One process, from its start to its death. */
 public final class SimLoop implements Loop {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int READINGS_PER_DAWDLE = 5;
 
     final Computer computer;
     private final World world;
@@ -27,6 +29,7 @@ public final class SimLoop implements Loop {
     private int pauses;
     private boolean running;
     private long stumbleNanos;
+    private int dawdles;
 
     public SimLoop(Computer computer) {
         this.computer = computer;
@@ -44,11 +47,17 @@ public final class SimLoop implements Loop {
             long duration = stumbleNanos;
             stumbleNanos = 0;
             world.trace(() -> computer + " stands still inside a task for " + World.format(duration));
-            pause();
-            world.runInsideTask(duration);
-            resume();
+            standStill(duration);
+        } else if (dawdles > 0 && running && random.nextInt(READINGS_PER_DAWDLE) == 0) {
+            standStill(world.between(50 * MICROS, MILLIS));
         }
         return reading;
+    }
+
+    private void standStill(long duration) {
+        pause();
+        world.runInsideTask(duration);
+        resume();
     }
 
     @Override
@@ -130,6 +139,12 @@ public final class SimLoop implements Loop {
     /** Soon pauses just after a reading of the clock, as a garbage collector might, so that the reading is stale. */
     public void stumble(long duration) {
         stumbleNanos = duration;
+    }
+
+    /** Lets time pass inside tasks, so that work done in slices is cut short. Returns what ends that. */
+    public Runnable dawdle() {
+        dawdles++;
+        return () -> dawdles--;
     }
 
     private void run(Runnable task) {
