@@ -7,6 +7,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.raft.Raft;
 import dev.meander.wire.Command;
 import dev.meander.wire.MergeIntent;
 import dev.meander.wire.MergeSignal;
@@ -23,12 +24,15 @@ import java.util.TreeSet;
  */
 final class Merger {
     private static final long PATIENCE_NANOS = 1_500_000_000L;
+    /** What spoiled one attempt is likely to spoil the next, and each holds up the right range's writes. */
+    private static final long REST_NANOS = 10 * PATIENCE_NANOS;
 
     private final Replica left;
     private final Leadership leadership;
     private final Set<Long> frozenNodes = new HashSet<>();
     private long generation;
     private long beganNanos;
+    private long restEndNanos = Long.MIN_VALUE;
 
     Merger(Replica left, Leadership leadership) {
         this.left = left;
@@ -43,7 +47,9 @@ final class Merger {
                 && right.span().start().equals(left.span().end())
                 && Leadership.isSteady(right.descriptor())
                 && nodes(right).equals(nodes(left))
-                && nodes(left).stream().allMatch(left.peers()::canLead);
+                && nodes(left).stream().allMatch(left.peers()::canLead)
+                && isFollowedByAll(left)
+                && left.services().loop().nanos() >= restEndNanos;
         if (right != null && fits) {
             left.redescribe(left.descriptor().toBuilder()
                     .setMerge(MergeIntent.newBuilder()
@@ -73,6 +79,7 @@ final class Merger {
         }
         if (nowNanos - beganNanos > PATIENCE_NANOS) {
             left.services().counters().count(MERGES_ABANDONED);
+            restEndNanos = nowNanos + REST_NANOS;
             left.redescribe(range.toBuilder().setMerge(intent.toBuilder().setAbandoned(true)));
         } else {
             signal(MergeSignal.Kind.FREEZE);
@@ -131,7 +138,7 @@ final class Merger {
         boolean free = right.leadership().filter(Leadership::mayReshape).isPresent();
         boolean untouched = range.getGeneration() == signal.getRightGeneration();
         if (signal.getKind() == MergeSignal.Kind.FREEZE) {
-            if (free && untouched) {
+            if (free && untouched && isFollowedByAll(right)) {
                 right.redescribe(
                         range.toBuilder().setFrozenInto(signal.getLeft()).setFrozenAt(signal.getLeftGeneration()));
             }
@@ -144,7 +151,19 @@ final class Merger {
         if (free && (untouched || frozen)) {
             right.redescribe(range.toBuilder().clearFrozenInto().clearFrozenAt());
         }
+        long leaderNode = Ids.nodeOf(right.raft().leader());
+        if (leaderNode != 0 && leaderNode != fromNode && !right.raft().isLeader()) {
+            // The link between the two leaders may have broken since the freeze.
+            right.peers().to(leaderNode).addMerges(signal);
+        }
         right.peers().to(fromNode).addHints(right.hint());
+    }
+
+    /** For a leader. A merge needs every replica, and not just a majority. */
+    private static boolean isFollowedByAll(Replica replica) {
+        Raft raft = replica.raft();
+        return replica.descriptor().getMembers().getVotersList().stream()
+                .allMatch(voter -> voter == replica.self() || (raft.isActive(voter) && raft.match(voter) > 0));
     }
 
     /**

@@ -1,0 +1,105 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.wire.MergeSignal;
+import dev.meander.wire.Order;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A merge that cannot finish is ordered again and again. The right range must not spend its time frozen. */
+class HinderedMergeScenarioTest {
+    private static final long STEP_NANOS = 100 * MILLIS;
+
+    private final Stage stage = new Stage(1, 3, Map.of("merge.after-ms", "600000"));
+    private final Key border = new Key(stage.town.whole().centre().cell(), 0);
+    private final Machine leftLeader = stage.cluster.machines.get(0);
+    private final Machine rightLeader = stage.cluster.machines.get(1);
+    private final Machine third = stage.cluster.machines.get(2);
+
+    HinderedMergeScenarioTest() {
+        stage.split(border);
+        stage.rest();
+        lead(Key.FIRST, leftLeader);
+        lead(border, rightLeader);
+    }
+
+    @Test
+    void aRangeWhoseLeaderCannotReachAFollowerDoesNotFreeze() {
+        Runnable heal = stage.cluster.network.cut(List.of(rightLeader.computer), List.of(third.computer));
+        stage.world.runFor(3 * SECONDS);
+
+        assertThat(frozenNanosWhileOrdered(20)).isZero();
+        heal.run();
+        merges();
+    }
+
+    @Test
+    void aRangeThawsThoughTheTwoLeadersHaveLostEachOther() {
+        List<Runnable> heals = new ArrayList<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (heals.isEmpty()
+                    && from == third.computer
+                    && message.getPeer().getMergesList().stream()
+                            .anyMatch(signal -> signal.getKind() == MergeSignal.Kind.FROZEN)) {
+                heals.add(stage.cluster.network.separate(List.of(leftLeader.computer), List.of(rightLeader.computer)));
+            }
+        });
+        rightLeader.drive.syncNanos += 50 * MILLIS;
+
+        assertThat(frozenNanosWhileOrdered(20)).isBetween(SECONDS, 2500 * MILLIS);
+        stage.put(bike(0), stage.town.whole().centre());
+        heals.forEach(Runnable::run);
+        merges();
+    }
+
+    @Test
+    void aMergeThatASlowDiskHasSpoiledIsNotBegunAgainAtOnce() {
+        third.drive.syncNanos += 2 * SECONDS;
+
+        assertThat(frozenNanosWhileOrdered(60)).isBetween(SECONDS, 6 * SECONDS);
+        third.drive.syncNanos -= 2 * SECONDS;
+        merges();
+    }
+
+    private long frozenNanosWhileOrdered(int seconds) {
+        long frozen = 0;
+        for (long end = stage.world.now() + seconds * SECONDS; stage.world.now() < end; ) {
+            orderMerge();
+            stage.world.runFor(STEP_NANOS);
+            assertThat(stage.cluster.ranges(Span.GROUND)).hasSize(2);
+            frozen += stage.cluster.rangeOf(border).getFrozenInto() == 0 ? 0 : STEP_NANOS;
+        }
+        return frozen;
+    }
+
+    private void merges() {
+        stage.cluster.await("the merge", 90, () -> {
+            orderMerge();
+            return stage.cluster.ranges(Span.GROUND).size() == 1;
+        });
+        stage.finish();
+    }
+
+    private void orderMerge() {
+        stage.cluster.order(Order.newBuilder()
+                .setRange(stage.cluster.rangeOf(Key.FIRST).getId())
+                .setMerge(stage.cluster.rangeOf(border).getId()));
+    }
+
+    private void lead(Key key, Machine leader) {
+        stage.cluster.order(Order.newBuilder()
+                .setRange(stage.cluster.rangeOf(key).getId())
+                .setLead(leader.host().self().getId()));
+        stage.world.runFor(500 * MILLIS);
+        assertThat(stage.leader(key)).isSameAs(leader);
+    }
+}
