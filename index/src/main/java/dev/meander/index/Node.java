@@ -3,7 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.Key;
 
 /** A node of a layer's tree: entries in key order, which are rows in a block and children in a branch. */
-abstract sealed class Node permits Block, Branch {
+abstract sealed class Node permits Columns, Branch {
     static final int ARRAY_HEADER_BYTES = 16;
 
     int size;

@@ -94,10 +94,10 @@ final class RowWriter {
     private int writeWithValues(Block block, long rows, int pack) {
         int count = Long.bitCount(rows);
         int lengths = block.lengths(rows);
-        int idBytes = block.prefixBytes() * count + Block.tailBytes(lengths);
+        int idBytes = block.prefixBytes() * count + Columns.tailBytes(lengths);
         int headersTo = pack + Packs.SIZES_BYTES + Packs.PACKING_BYTES;
         int idsTo = headersTo + block.headerBytes() * count;
-        Packs.putSizes(buffer, pack, count, idBytes, Block.valueBytes(lengths));
+        Packs.putSizes(buffer, pack, count, idBytes, Columns.valueBytes(lengths));
         Packs.copyWithoutPrefix(block.data, block.packingAt(), buffer, pack + Packs.SIZES_BYTES);
         for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
             int from = runStart(rest);
@@ -106,7 +106,7 @@ final class RowWriter {
             idsTo = Packs.copyIds(
                     block.data, block.packingAt(), block.headerAt(from), block.tailAt(from), to - from, buffer, idsTo);
         }
-        return Block.valueBytes(lengths) == 0 ? idsTo : writeValues(block, rows, idsTo);
+        return Columns.valueBytes(lengths) == 0 ? idsTo : writeValues(block, rows, idsTo);
     }
 
     /** Their lengths first. */
@@ -114,10 +114,10 @@ final class RowWriter {
         int lengthTo = start;
         int valuesTo = start + Packs.LENGTH_BYTES * Long.bitCount(rows);
         for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
-            int from = Block.valueBytes(block.offset(runStart(rest)));
+            int from = Columns.valueBytes(block.offset(runStart(rest)));
             int to = from;
             for (int row = runStart(rest); row < runEnd(rest); row++, lengthTo += Packs.LENGTH_BYTES) {
-                int next = Block.valueBytes(block.offset(row + 1));
+                int next = Columns.valueBytes(block.offset(row + 1));
                 Packs.putLength(buffer, lengthTo, next - to);
                 to = next;
             }
@@ -148,8 +148,8 @@ final class RowWriter {
         for (int i = first; i < end && hits.withValues(); i++) {
             Block block = hits.blocks[i];
             for (long rest = hits.rows[i]; rest != 0; rest = laterRuns(rest)) {
-                int from = Block.valueBytes(block.offset(runStart(rest)));
-                int to = Block.valueBytes(block.offset(runEnd(rest)));
+                int from = Columns.valueBytes(block.offset(runStart(rest)));
+                int to = Columns.valueBytes(block.offset(runEnd(rest)));
                 sum += Prefetch.lines(block.data, from, Math.min(to, from + PREFETCHED_BYTES));
             }
         }

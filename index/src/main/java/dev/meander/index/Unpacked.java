@@ -16,10 +16,10 @@ final class Unpacked {
         rows = new byte[Rows.HEADER_BYTES * count + idBytes];
     }
 
-    Unpacked add(Block block, int from, int to) {
+    Unpacked add(Columns columns, int from, int to) {
         for (int row = from; row < to; row++) {
-            cells[size++] = block.cell(row);
-            end = block.copyWithoutValue(row, rows, end);
+            cells[size++] = columns.cell(row);
+            end = columns.copyWithoutValue(row, rows, end);
         }
         return this;
     }
