@@ -69,6 +69,20 @@ final class Stage {
                 .orElseThrow();
     }
 
+    /** The planner is free to change it again. */
+    void lead(Key key, Machine leader) {
+        long range = cluster.rangeOf(key).getId();
+        cluster.await(leader + " to lead", 10, () -> {
+            cluster.order(Order.newBuilder()
+                    .setRange(range)
+                    .setLead(leader.host().self().getId()));
+            return leader.ranges().stream()
+                    .anyMatch(
+                            local -> local.leading() && local.hint().getRange().getId() == range);
+        });
+        world.runFor(500 * World.MILLIS);
+    }
+
     void split(Key key) {
         cluster.await("a split", 30, () -> {
             RangeDescriptor range = cluster.rangeOf(key);

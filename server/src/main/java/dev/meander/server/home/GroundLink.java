@@ -62,8 +62,13 @@ final class GroundLink implements Detour.Traveller {
     }
 
     void wantedFor(Members members) {
+        long now = services.loop().nanos();
+        if (window.isSilent(now) && isUntested(now) && now - wantedNanos > WANTED_NANOS && awaited.isEmpty()) {
+            // Or a server that has long been back would count against a range's majority without being asked.
+            window.reset();
+        }
         neighbours = members;
-        wantedNanos = services.loop().nanos();
+        wantedNanos = now;
     }
 
     @Override
@@ -78,9 +83,13 @@ final class GroundLink implements Detour.Traveller {
         wake();
     }
 
-    /** A silence that has not been tested lately may be over. */
     boolean mayRelay() {
-        return detour.isDirect() && (!isSilent() || services.loop().nanos() - pingedNanos > 2 * MAX_PING_GAP_NANOS);
+        return detour.isDirect() && (!isSilent() || isUntested(services.loop().nanos()));
+    }
+
+    /** A silence that has not been tested lately may be over. */
+    private boolean isUntested(long nowNanos) {
+        return nowNanos - pingedNanos > 2 * MAX_PING_GAP_NANOS;
     }
 
     boolean isForgotten(long nowNanos) {
