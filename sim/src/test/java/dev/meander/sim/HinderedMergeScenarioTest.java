@@ -1,6 +1,7 @@
 package dev.meander.sim;
 
 import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,14 +9,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A merge that cannot finish is ordered again and again. The right range must not spend its time frozen. */
+/** A merge needs all three servers, and one of them fails it. The right range must not spend its time frozen. */
 class HinderedMergeScenarioTest {
     private static final long STEP_NANOS = 100 * MILLIS;
 
@@ -28,8 +33,8 @@ class HinderedMergeScenarioTest {
     HinderedMergeScenarioTest() {
         stage.split(border);
         stage.rest();
-        lead(Key.FIRST, leftLeader);
-        lead(border, rightLeader);
+        stage.lead(Key.FIRST, leftLeader);
+        stage.lead(border, rightLeader);
     }
 
     @Test
@@ -45,14 +50,8 @@ class HinderedMergeScenarioTest {
     @Test
     void aRangeThawsThoughTheTwoLeadersHaveLostEachOther() {
         List<Runnable> heals = new ArrayList<>();
-        stage.cluster.network.tap((from, to, message) -> {
-            if (heals.isEmpty()
-                    && from == third.computer
-                    && message.getPeer().getMergesList().stream()
-                            .anyMatch(signal -> signal.getKind() == MergeSignal.Kind.FROZEN)) {
-                heals.add(stage.cluster.network.separate(List.of(leftLeader.computer), List.of(rightLeader.computer)));
-            }
-        });
+        whenThirdReportsItsFreeze(() ->
+                heals.add(stage.cluster.network.separate(List.of(leftLeader.computer), List.of(rightLeader.computer))));
         rightLeader.drive.syncNanos += 50 * MILLIS;
 
         assertThat(frozenNanosWhileOrdered(20)).isBetween(SECONDS, 2500 * MILLIS);
@@ -68,6 +67,44 @@ class HinderedMergeScenarioTest {
         assertThat(frozenNanosWhileOrdered(60)).isBetween(SECONDS, 6 * SECONDS);
         third.drive.syncNanos -= 2 * SECONDS;
         merges();
+    }
+
+    /** It must either be found out, or hold the freeze that it has reported. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4, 8, 12, 16, 24, 32})
+    void aDiskMayGoBackToAnyMomentBeforeItsReport(int stepsBack) {
+        List<Runnable> heals = new ArrayList<>();
+        whenThirdReportsItsFreeze(() -> heals.add(stage.cluster.network.cut(
+                List.of(leftLeader.computer, rightLeader.computer), List.of(third.computer))));
+        List<DiskImage> copies = new ArrayList<>();
+        orderMerge();
+        for (int step = 0; heals.isEmpty(); step++) {
+            assertThat(step).isLessThan(10_000);
+            copies.add(third.drive.image.copy());
+            stage.world.runFor(100 * MICROS);
+        }
+        stage.cluster.await(
+                "the merge", 1, () -> stage.cluster.ranges(Span.GROUND).size() == 1);
+
+        third.stop(true);
+        third.restore(copies.get(copies.size() - stepsBack));
+        heals.forEach(Runnable::run);
+        stage.cluster.network.resetLinks(1);
+        third.start();
+        stage.world.runFor(10 * SECONDS);
+        stage.finish();
+    }
+
+    private void whenThirdReportsItsFreeze(Runnable action) {
+        AtomicBoolean reported = new AtomicBoolean();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (from == third.computer
+                    && message.getPeer().getMergesList().stream()
+                            .anyMatch(signal -> signal.getKind() == MergeSignal.Kind.FROZEN)
+                    && !reported.getAndSet(true)) {
+                action.run();
+            }
+        });
     }
 
     private long frozenNanosWhileOrdered(int seconds) {
@@ -93,13 +130,5 @@ class HinderedMergeScenarioTest {
         stage.cluster.order(Order.newBuilder()
                 .setRange(stage.cluster.rangeOf(Key.FIRST).getId())
                 .setMerge(stage.cluster.rangeOf(border).getId()));
-    }
-
-    private void lead(Key key, Machine leader) {
-        stage.cluster.order(Order.newBuilder()
-                .setRange(stage.cluster.rangeOf(key).getId())
-                .setLead(leader.host().self().getId()));
-        stage.world.runFor(500 * MILLIS);
-        assertThat(stage.leader(key)).isSameAs(leader);
     }
 }

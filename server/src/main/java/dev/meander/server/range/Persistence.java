@@ -13,6 +13,7 @@ import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.RaftState;
+import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,13 +149,10 @@ public final class Persistence {
         for (Replica replica : changed) {
             replica.unsaved = false;
             if (replica.standing != Replica.Standing.REMOVED) {
-                long generation = replica.descriptor().getGeneration();
+                RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
                 changes.putRecord(replica.id(), replica.record().toByteArray());
-                callbacks.add(() -> {
-                    replica.savedGeneration = generation;
-                    replica.wake();
-                });
+                callbacks.add(() -> saved(replica, range));
             }
         }
         changed.clear();
@@ -177,6 +175,18 @@ public final class Persistence {
             bytesInFlight -= bytes;
             callbacks.forEach(Runnable::run);
         });
+    }
+
+    /** Peers know an old disk by its count of log syncs, so one must come between a freeze's checkpoint and its report. */
+    private void saved(Replica replica, RangeDescriptor range) {
+        if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
+            log(replica, RaftState.getDefaultInstance(), () -> {
+                replica.savedGeneration = range.getGeneration();
+                Merger.reportFrozen(replica);
+            });
+            flushLog();
+        }
+        replica.wake();
     }
 
     private void estimateLive(Changes written) {

@@ -52,7 +52,7 @@ public final class Replica {
     private long tickedIndex;
 
     Standing standing;
-    /** The newest generation that a checkpoint is known to hold. */
+    /** The generation that was read from the disk, or that of the last freeze to be safe there. */
     long savedGeneration;
 
     long usedNanos;
@@ -311,7 +311,7 @@ public final class Replica {
             }
         }
         if (next.getFrozenInto() != 0) {
-            replicas.persistence.checkpointSoon(() -> Merger.reportFrozen(this));
+            replicas.persistence.checkpointSoon(() -> {});
         }
     }
 
