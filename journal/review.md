@@ -61,8 +61,44 @@ Wrong guesses: that a reply or a checkpoint could see a reused array (all copy b
 is reused only once it is durable), and that a frozen range could outlive the lease of the range that absorbs it (that lease holds
 up the merged range's writes, and its parts' too).
 
+## Detours, imports, slices and packs
+
+The changes after 2ea3eeb were read in the same way, and the reading found nothing. Then 12,000 seeds that had never been run
+(from 71,000,000, on f133400) gave seven failures with three causes. None was a wrong answer or a lost write. Two of the causes are
+in the rules for merges, which those changes had not touched. Each test failed before its fix.
+
+| Fault | How it showed | Fix | Test |
+|---|---|---|---|
+| **A merge that could not finish was begun again at once.** It needs every replica, and its right range takes no writes meanwhile. | Five seeds of the check for broken links. Scripted, the range was frozen for 17.8 s of 20 with one broken link, and 53 s of 60 with one slow disk. | Both leaders must reach all their followers first, and a merge that was given up rests for 15 s. | `HinderedMergeScenarioTest` |
+| A range stayed frozen for as long as the link between the two leaders was broken, since only the left one can thaw it. | By reading, after the above: 20 s of 20 | A follower passes the thaw on to its leader. | The same |
+| **An old disk passed as sound, and its server halted.** Peers count its log syncs, but the report of a freeze rested on a checkpoint alone. A copy from just before that had the same count, and no frozen range for the merge. | One seed | A log sync comes between the checkpoint and the report. | The same |
+| A home kept a server's silence for up to a minute without testing it, and counted it as a replica that did not answer. With its own replica cut off from the leader, it then refused a write to a range that had a majority. | One seed | A silence that nobody has tested for 2 s is forgotten. | `OldSilenceScenarioTest` |
+
+- **Both the check and the rest.** A follower with a slow disk is in touch, so the check alone misses it. The rest alone would
+  freeze a range behind a broken link for 1.5 s in every 16.5.
+- **A sync, not giving up the disk when the merge finds no frozen range.** That would also empty every replica at once if a bug
+  were the cause. The sync lengthens each merge by its own time.
+
+A seed's work took no time, so only a rare pause inside a task ever ended a slice early. The fault `SLOW_WORK` now lets time pass at
+a fifth of a server's readings of its clock. With it in every faulty seed, 300 seeds cut the applying of entries short 410 times, and
+passed. So did 1,200 runs of `ImportScenarioTest`, where the suite has 40.
+
+**Upgrading.** Six servers of 2ea3eeb took 1.4 million writes through 204 splits and 163 merges, with ids of 500 bytes, empty and 1 MiB
+values, and positions on the poles and at both zeros. They were killed during an import and a drain. One copy of the folders was opened
+with f133400 and one with 2ea3eeb. In both, every item was as its last acknowledged write or a later one had left it, and searches
+agreed with the export. The two exports of 116,000 rows differed in three, with 2,218 items in doubt at the kill.
+
+**Tests that changed.** None was loosened without cause. `SearcherTest` no longer asks for the nearest rows in order of distance, since a
+reply now groups them by block and the client sorts. `bench` no longer judges a bike that an earlier run may have moved, until it has
+written it.
+
+Wrong guesses: that a late copy of a new item's step could undo a later change in a range without its rows (any such change loads
+them, and raises the version that a step must pass), and that a message held between two slices could leave under a newer pledge (it
+names its own epoch).
+
 ## Left as it is
 
+- When a home refuses a write because of its ground, and one of its followers is cut off too, the error may name the home.
 - A server keeps a mark for every range that has ever left it, and never drops one.
 - A replica's id holds 23 bits of its range's generation, so the order of two ids breaks after 8 million changes of one range.
 - Unfinished frames are bounded for each link, not in total.
