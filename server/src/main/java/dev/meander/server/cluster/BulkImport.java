@@ -32,7 +32,10 @@ final class BulkImport {
     private final long layoutEndNanos;
     private final long stallNanos;
     private long itemsBefore;
+    /** When it last grew by a step. */
     private long items;
+
+    private long latestItems;
     private long grewNanos;
     private boolean started;
 
@@ -56,7 +59,7 @@ final class BulkImport {
     }
 
     boolean isFlowing(long nowNanos) {
-        boolean nearlyDone = items - itemsBefore >= NEARLY_DONE * forecast.items();
+        boolean nearlyDone = latestItems - itemsBefore >= NEARLY_DONE * forecast.items();
         return nowNanos - grewNanos < (nearlyDone ? PAUSE_NANOS : stallNanos);
     }
 
@@ -69,6 +72,7 @@ final class BulkImport {
 
     /** False once it is over. */
     boolean follow(long held, long nowNanos) {
+        latestItems = held;
         if (itemsBefore < 0) {
             itemsBefore = held;
             items = held;

@@ -47,6 +47,13 @@ class BulkImportTest {
     }
 
     @Test
+    void itsLastItemsCountEvenIfTheyAreFewerThanAStep() {
+        assertThat(takenUp.follow(1_469_000, Timing.SECOND)).isTrue();
+        assertThat(takenUp.follow(1_475_000, 2 * Timing.SECOND)).isTrue();
+        assertThat(takenUp.isFlowing(5 * Timing.SECOND)).isFalse();
+    }
+
+    @Test
     void oneThatHasNotBegunIsWaitedFor() {
         assertThat(takenUp.follow(500_000, Timing.SECOND)).isTrue();
         assertThat(takenUp.isFlowing(20 * Timing.SECOND)).isTrue();
