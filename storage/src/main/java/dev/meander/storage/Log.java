@@ -13,14 +13,12 @@ final class Log {
     private static final int MAX_GROUP_BYTES = 16 << 20;
 
     /**
-     * A sync costs about 100 µs of CPU, so syncing back to back takes a fifth of a core at any steady load. While
-     * batches overlap, groups start this far apart. Those of a lone writer never do, and so it never waits.
+     * A sync costs about 100 µs of CPU. So while batches overlap, a group waits this long for more: a busy server gets
+     * its own entries and its peers' at nearly the same moment. Those of a lone writer never overlap, so it never waits.
      */
-    private static final long CROWDED_INTERVAL_NANOS = 2_000_000;
+    private static final long GATHER_NANOS = 200_000;
 
-    /** So many bytes pay for a sync, so groups follow sooner if they fill faster. */
-    private static final int AMPLE_BYTES = 10_000;
-
+    /** Between the starts of such groups, however their batches are spread. */
     private static final long LEAST_INTERVAL_NANOS = 700_000;
 
     private sealed interface Entry {}
@@ -82,33 +80,35 @@ final class Log {
 
     private void run() throws IOException, InterruptedException {
         long lastStart = System.nanoTime();
+        boolean crowded = false;
         while (!reporter.stopped()) {
             List<Entry> group = new ArrayList<>();
             int bytes = 0;
+            boolean backlog = !queue.isEmpty();
             Entry entry = queue.take();
+            if (crowded && entry instanceof Batch) {
+                LockSupport.parkNanos(gatherNanos(backlog, System.nanoTime() - lastStart));
+            }
             while (entry != null && !(entry instanceof Barrier)) {
                 group.add(entry);
                 int size = entry instanceof Batch batch ? GroupWriter.entryBytes(batch.bytes) : GroupWriter.MARK_BYTES;
                 bytes = Math.addExact(bytes, size);
                 entry = bytes < MAX_GROUP_BYTES ? queue.poll() : null;
             }
-            long start = System.nanoTime();
             if (!group.isEmpty()) {
+                lastStart = System.nanoTime();
                 commit(group, bytes);
+                crowded = group.size() > 1 || queue.peek() instanceof Batch;
             }
             if (entry instanceof Barrier barrier) {
                 barrier.position.complete(end);
-            } else if (group.size() > 1 || queue.peek() instanceof Batch) {
-                LockSupport.parkNanos(start + intervalNanos(bytes, start - lastStart) - System.nanoTime());
             }
-            lastStart = start;
         }
     }
 
-    /** After a group of this size that took so long to gather. */
-    static long intervalNanos(int bytes, long gatheredNanos) {
-        return Math.clamp(
-                (long) ((double) gatheredNanos * AMPLE_BYTES / bytes), LEAST_INTERVAL_NANOS, CROWDED_INTERVAL_NANOS);
+    /** How long a crowded log waits for more batches. A backlog has gathered already, during the last sync. */
+    static long gatherNanos(boolean backlog, long sinceLastStartNanos) {
+        return Math.max(backlog ? 0 : GATHER_NANOS, LEAST_INTERVAL_NANOS - sinceLastStartNanos);
     }
 
     private void commit(List<Entry> group, int bytes) throws IOException {

@@ -6,10 +6,10 @@ import org.junit.jupiter.api.Test;
 
 class LogTest {
     @Test
-    void syncsFollowSoonerAsTheirGroupsFillFasterButNeverBackToBack() {
-        assertThat(Log.intervalNanos(1000, 2_000_000)).isEqualTo(2_000_000);
-        assertThat(Log.intervalNanos(20_000, 2_000_000)).isEqualTo(1_000_000);
-        assertThat(Log.intervalNanos(1_000_000, 2_000_000)).isEqualTo(700_000);
-        assertThat(Log.intervalNanos(0, 0)).isPositive();
+    void aCrowdedLogGathersBatchesAndNeverSyncsBackToBack() {
+        assertThat(Log.gatherNanos(false, 2_000_000)).isEqualTo(200_000);
+        assertThat(Log.gatherNanos(true, 2_000_000)).isZero();
+        assertThat(Log.gatherNanos(false, 300_000)).isEqualTo(400_000);
+        assertThat(Log.gatherNanos(true, 300_000)).isEqualTo(400_000);
     }
 }

@@ -18,19 +18,35 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
+import dev.meander.wire.StepReplyOrBuilder;
 import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Logs the steps that homes send to a ground range, and replies once they are complete, even if they changed nothing.
+ * Logs the steps that homes send to a ground range, in one entry a pulse, and replies once they are complete, even if they changed nothing.
  */
 public final class StepService {
     private static final long SURVEY_NANOS = 200_000_000;
+    /** An entry takes no more calls once it has this much. */
+    private static final int FULL_BYTES = 256 << 10;
+
+    private record Call(StepRequest request, Consumer<Message.Builder> reply) {}
+
+    /** The calls that will share an entry. */
+    private static final class Gathering {
+        final List<Call> calls = new ArrayList<>(4);
+        int bytes;
+    }
 
     private final Services services;
     private final Replicas replicas;
+    private final Map<Long, Gathering> byRange = new HashMap<>();
     private long surveyedNanos = Long.MIN_VALUE / 2;
     private boolean allWritable;
 
@@ -45,33 +61,84 @@ public final class StepService {
     }
 
     public void handle(StepRequest request, Consumer<Message.Builder> reply) {
-        Replica replica = replicas.get(request.getRange());
+        long range = request.getRange();
+        Call call = new Call(request, reply);
+        if (request.getStepsCount() == 0) {
+            take(range, List.of(call));
+            return;
+        }
+        Gathering gathering = byRange.get(range);
+        if (gathering == null || gathering.bytes >= FULL_BYTES) {
+            gathering = gather(range);
+        }
+        gathering.calls.add(call);
+        gathering.bytes += request.getSerializedSize();
+    }
+
+    private Gathering gather(long range) {
+        Gathering gathering = new Gathering();
+        byRange.put(range, gathering);
+        replicas.pulse.add(() -> {
+            byRange.remove(range, gathering);
+            take(range, gathering.calls);
+        });
+        return gathering;
+    }
+
+    private void take(long range, List<Call> calls) {
+        Replica replica = replicas.get(range);
         if (replica == null || replica.kind() != RangeKind.GROUND) {
-            reply.accept(Message.newBuilder().setFailure(replicas.notHere(Wire.key(request.getKey()))));
+            calls.forEach(call -> refuse(List.of(call), replicas.notHere(Wire.key(call.request.getKey()))));
             return;
         }
         Leadership leader = replica.leadership().orElse(null);
-        if (leader != null && leader.holdWhileFrozen(() -> replicas.beforeFlush(() -> handle(request, reply)))) {
+        if (leader != null && leader.holdWhileFrozen(() -> replicas.beforeFlush(() -> take(range, calls)))) {
             return;
         }
-        Failure obstacle = leader == null ? replica.notLeader() : leader.obstacle();
-        if (leader == null || obstacle != null) {
-            reply.accept(Message.newBuilder().setFailure(obstacle));
+        if (leader == null) {
+            refuse(calls, replica.notLeader());
             return;
         }
-        if (request.getStepsCount() == 0) {
-            reply.accept(withHints(request, replica, StepReply.newBuilder()));
+        Failure obstacle = leader.obstacle();
+        if (obstacle == null) {
+            log(replica, leader, calls);
+        } else {
+            refuse(calls, obstacle);
+        }
+    }
+
+    private void log(Replica replica, Leadership leader, List<Call> calls) {
+        StepRequest.Builder all = StepRequest.newBuilder();
+        for (Call call : calls) {
+            all.addAllSteps(call.request.getStepsList());
+            call.request.getStepsList().forEach(step -> leader.recordWrite(keyOf(step)));
+        }
+        if (all.getStepsCount() == 0) {
+            answer(replica, calls, StepReply.newBuilder());
             return;
         }
-        request.getStepsList().forEach(step -> leader.recordWrite(keyOf(step)));
-        Runnable lost = () -> reply.accept(Message.newBuilder().setFailure(replica.notLeader()));
-        Command command = Command.newBuilder().setSteps(request).build();
+        Runnable lost = () -> refuse(calls, replica.notLeader());
+        Command command = Command.newBuilder().setSteps(all).build();
         if (!leader.propose(
-                command,
-                result -> reply.accept(withHints(request, replica, (StepReply.Builder) requireNonNull(result))),
-                lost)) {
+                command, result -> answer(replica, calls, (StepReply.Builder) requireNonNull(result)), lost)) {
             lost.run();
         }
+    }
+
+    /** Gives each call its part of the entry's results. */
+    private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
+        int next = 0;
+        for (Call call : calls) {
+            StepReply.Builder part = StepReply.newBuilder().setFloor(all.getFloor());
+            for (int i = 0; i < call.request.getStepsCount(); i++) {
+                part.addResults(all.getResults(next++));
+            }
+            call.reply.accept(withHints(call.request, replica, part));
+        }
+    }
+
+    private static void refuse(List<Call> calls, Failure failure) {
+        calls.forEach(call -> call.reply.accept(Message.newBuilder().setFailure(failure)));
     }
 
     /** Brings a sender with an old descriptor up to date, for the range and for the keys that have left it. */

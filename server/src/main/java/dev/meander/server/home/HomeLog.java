@@ -12,7 +12,7 @@ import dev.meander.wire.Place;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers what the turns of one home have to log into an entry a round, and hands each its decision. */
+/** Gathers what the turns of one home have to log into an entry a pulse, and hands each its decision. */
 final class HomeLog {
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final long QUIET_NANOS = 1_000_000_000L;
@@ -60,7 +60,7 @@ final class HomeLog {
     private void flushSoon() {
         if (!flushDue) {
             flushDue = true;
-            home.replicas.beforeFlush(this::flush);
+            home.replicas.pulse.add(this::flush);
         }
     }
 

@@ -77,20 +77,23 @@ public final class Leadership {
 
     /** Why no write should be proposed now, or null. */
     public @Nullable Failure obstacle() {
-        String range = "range " + replica.id();
         if (!replica.replicated()) {
-            return Wire.failure(Failure.Code.UNAVAILABLE, range + " has too few replicas to take writes");
+            return refusal(Failure.Code.UNAVAILABLE, "has too few replicas to take writes");
         }
         if (!replica.replicas().persistence.hasRoom() || !majorityHasRoom()) {
-            return Wire.failure(Failure.Code.UNAVAILABLE, range + " takes no writes while its disks are full");
+            return refusal(Failure.Code.UNAVAILABLE, "takes no writes while its disks are full");
         }
         if (raft.transferring() || !raft.hasQuorum() || freeze.isOn()) {
             return replica.notLeader();
         }
         if (unappliedBytes > MAX_UNAPPLIED_BYTES) {
-            return Wire.failure(Failure.Code.OVERLOADED, range + " has too many writes in progress");
+            return refusal(Failure.Code.OVERLOADED, "has too many writes in progress");
         }
         return null;
+    }
+
+    private Failure refusal(Failure.Code code, String reason) {
+        return Wire.failure(code, "range " + replica.id() + " " + reason);
     }
 
     /** If a merge is about to end, keeps the task until then and returns true. */
@@ -107,6 +110,7 @@ public final class Leadership {
         if (index != 0) {
             unapplied.add(new Proposal(index, command, complete, lost));
             unappliedBytes += command.getSerializedSize();
+            replica.replicas().pulse.proposed();
             replica.wake();
         }
         return index != 0;
@@ -265,6 +269,7 @@ public final class Leadership {
         long complete = grants.complete();
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
+            replica.replicas().pulse.settled(1);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -321,6 +326,7 @@ public final class Leadership {
     }
 
     void end() {
+        replica.replicas().pulse.settled(incomplete.size() + unapplied.size());
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());

@@ -13,13 +13,6 @@ final class Pacer {
     /** The two clocks differ in rate, so a longer hold would blur the round trip. */
     private static final long MAX_HELD_NANOS = 50_000_000;
 
-    /** On one machine the round trip is less than the work of a round. */
-    private static final long MIN_PACE_NANOS = 400_000;
-    /** So much new log pays for a round, which need then wait only for the round trip. */
-    private static final int AMPLE_BYTES = 2000;
-
-    private static final double LOG_SMOOTHING_NANOS = 50e6;
-
     private static final long DEAR_TRIP_NANOS = 1_000_000;
 
     /** Past two packets, waiting for more saves little. */
@@ -33,9 +26,6 @@ final class Pacer {
     private final LongSupplier syncNanos;
     private final Median roundTrip = new Median();
     private double meanBatchBytes;
-    /** Fades, so that it is about what was logged in the last {@link #LOG_SMOOTHING_NANOS}. */
-    private double loggedBytes;
-
     private double stretch = 1;
     private long lastNanos;
     /** How far the rounds are ahead of their pace, in rounds. */
@@ -57,10 +47,6 @@ final class Pacer {
         meanBatchBytes += (batchBytes - meanBatchBytes) / 64;
     }
 
-    void logged(int bytes) {
-        loggedBytes += bytes;
-    }
-
     /** {@code busy} is from 0 to 1. */
     void tick(double busy) {
         stretch = isFrugal() && meanBatchBytes < SMALL_BATCH_BYTES
@@ -75,7 +61,6 @@ final class Pacer {
 
     void round(long nowNanos) {
         debt = Math.clamp(debt - (nowNanos - lastNanos) / (paceNanos() + 1.0), 0, BURST_ROUNDS + 1) + 1;
-        loggedBytes /= 1 + (nowNanos - lastNanos) / LOG_SMOOTHING_NANOS;
         lastNanos = nowNanos;
     }
 
@@ -89,7 +74,6 @@ final class Pacer {
     }
 
     private long paceNanos() {
-        long least = Math.min(MIN_PACE_NANOS, (long) (AMPLE_BYTES * LOG_SMOOTHING_NANOS / (loggedBytes + 1)));
-        return Math.min(maxPaceNanos, Math.max(least, (long) (stretch * roundTrip.nanos())));
+        return Math.min(maxPaceNanos, (long) (stretch * roundTrip.nanos()));
     }
 }

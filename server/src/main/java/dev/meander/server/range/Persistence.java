@@ -114,7 +114,6 @@ public final class Persistence {
         if (!onSynced.isEmpty()) {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
-            replicas.pacer.logged(batchBytes);
             disk.append(batch.build().toByteArray(), () -> callbacks.forEach(Runnable::run));
             batch = LogBatch.newBuilder();
             onSynced = new ArrayList<>();

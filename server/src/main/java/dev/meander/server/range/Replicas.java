@@ -37,6 +37,7 @@ public final class Replicas {
     final Syncs syncs;
     final Pacer pacer;
     final Rounds rounds;
+    public final Pulse pulse;
     final Persistence persistence;
     final Witness witness;
     final Peers peers;
@@ -64,8 +65,10 @@ public final class Replicas {
         this.states = states;
         this.cadence = Cadence.of(services.settings());
         this.syncs = new Syncs(services.loop(), cadence);
-        this.pacer = new Pacer(services.settings().get(Setting.PACE_MICROS) * 1000, syncs::usualNanos);
+        long maxPaceMicros = services.settings().get(Setting.PACE_MICROS);
+        this.pacer = new Pacer(maxPaceMicros * 1000, syncs::usualNanos);
         this.rounds = new Rounds(services.loop(), new RoundOutput());
+        this.pulse = new Pulse(services.loop(), services.clock(), maxPaceMicros, rounds::addTask);
         this.witness = new Witness(this, disk, saved.node(), staleDisk);
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);

@@ -7,15 +7,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
     @ParameterizedTest
-    @CsvSource({"1, 100, 2500", "8, 100, 4000", "100, 200, 5000", "100, 2000, 500"})
-    void roundsThatFillSoonerComeSoonerButNeverWithinARoundTrip(int megabytesPerSecond, long tripMicros, int expected) {
+    @CsvSource({"200, 5000", "2000, 500", "40000, 100"})
+    void roundsComeARoundTripApartUpToTheLongestPace(long tripMicros, int expected) {
         Pacer pacer = new Pacer(10_000_000, () -> 0);
         for (int i = 0; i < 1000; i++) {
             pacer.echoed(tripMicros * 1000, 0);
         }
         int inSecondSecond = 0;
         for (long now = 0; now < 2_000_000_000L; now += 1000) {
-            pacer.logged(megabytesPerSecond);
             if (pacer.waitNanos(now) <= 0) {
                 pacer.round(now);
                 inSecondSecond += now >= 1_000_000_000L ? 1 : 0;
