@@ -90,6 +90,14 @@ receive is replaced after two time-outs and then waited out, in about 4.5 s. The
 |---|---|
 | `broken-pledge` (1), `standing-split` (2), `own-lease` (4), `echo-backing` and `voter-backing` (5), `echo-boot` | `LeaseScenarioTest`. 200 seeds missed `echo-boot`; they were not tried on the others. |
 | `standing-grant`: the leader counts no renewals | 64 of 200 seeds |
+| `expired-grant` and `steady-grant` (2), `standing-term` and `grant-term` (3), `birth-backing` (5), and `pair-quorum`: a grant stands between two of five voters | `LeaseScenarioTest`, each in at least four of its six seeds |
 
-Rule 3, and breaking the pledge when a grant expires or the members change, have no mutation. In the cases that we could
-script, another rule ends the lease first.
+Four lines can be taken out, one at a time, and neither those scenarios nor 300 seeds notice. They stay, since the proof uses them.
+
+| Line | What hides its absence, by reading |
+|---|---|
+| Breaking the pledges when the members change | A move first logs its intent, which breaks them, and no grant stands until the move ends. |
+| Backing by leading, by hearing a heartbeat, or by taking a lease | The replica's pledge records the last batch from that server, which is as late. They matter only while a pledge that another range broke has yet to be made again. |
+
+The first script for `grant-term` showed nothing, twice. The follower gave up its leader before its lease ran low, so it never asked.
+Then the successor took a late grant too, and so waited long enough by accident.
