@@ -20,7 +20,6 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.RaftMessage.Type;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import java.util.ArrayList;
@@ -39,7 +38,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeaseScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
     private static final Key KEY = key(bike(0), PLACE);
-    private static final Predicate<RaftMessage> NOTHING = message -> false;
 
     private final Stage stage;
     private final long range;
@@ -104,7 +102,7 @@ class LeaseScenarioTest {
     @Test
     void aGrantMadeWhileASplitIsProposedDoesNotStand() {
         restartFollowerWithoutItsRows();
-        drop(message -> message.getRange() == range && message.getType() == Type.APPEND);
+        drop(message -> message.getRange() == range && message.getType() == RaftMessage.Type.APPEND);
         stage.cluster.order(Order.newBuilder()
                 .setRange(range)
                 .setSplit(Order.Split.newBuilder().addKeys(Wire.of(KEY))));
@@ -132,7 +130,7 @@ class LeaseScenarioTest {
 
     @Test
     void twoOfFiveVotersRenewNoLeaseBetweenThem() {
-        drop(NOTHING);
+        dropOnlyOrders();
         handOver(Key.CONTROL, successor);
         stage.world.runFor(SECONDS);
         stage.cluster.startServers(2);
@@ -156,11 +154,12 @@ class LeaseScenarioTest {
         long term = hint(leader).getTerm();
         // The old leader hears nothing of the new term, and the follower only the request for its vote.
         drop(message -> message.getTerm() > term
-                && (isFor(leader, message) || (isFor(follower, message) && message.getType() != Type.VOTE)));
+                && (isFor(leader, message)
+                        || (isFor(follower, message) && message.getType() != RaftMessage.Type.VOTE)));
         handOver(KEY, successor);
         stage.world.runFor(750 * MILLIS);
         Runnable heal = separate(follower, leader, successor);
-        drop(NOTHING);
+        dropOnlyOrders();
         awaitLapse(follower);
         assertThat(stage.leader(KEY)).isSameAs(successor);
         heal.run();
@@ -178,7 +177,7 @@ class LeaseScenarioTest {
             strike(
                     batch,
                     message -> isFollowersCampaign(message)
-                            || (isFor(follower, message) && message.getType() == Type.APPEND));
+                            || (isFor(follower, message) && message.getType() == RaftMessage.Type.APPEND));
             if (batch.getTo() != followerId) {
                 batch.clearGrants();
             }
@@ -189,7 +188,7 @@ class LeaseScenarioTest {
         rejoin.run();
         stage.world.runFor(4 * SECONDS);
         assertThat(mayAnswer(follower)).isFalse();
-        drop(NOTHING);
+        dropOnlyOrders();
         heal.run();
         stage.finish();
     }
@@ -197,7 +196,7 @@ class LeaseScenarioTest {
     @Test
     void aGrantThatHasRunOutIsNotRevivedByItsHoldersNextBatch() {
         // Any other range between the two would break the pledge if it changed its leader.
-        drop(NOTHING);
+        dropOnlyOrders();
         handOver(Key.CONTROL, leader);
         stage.world.runFor(SECONDS);
         for (RangeDescriptor home : stage.cluster.ranges(Span.HOMES)) {
@@ -207,7 +206,8 @@ class LeaseScenarioTest {
         stage.put(bike(0), PLACE);
 
         // The follower goes unheard for nearly a lease, and then misses a write.
-        Predicate<RaftMessage> lost = message -> isFor(follower, message) || message.getType() == Type.CAMPAIGN_NOW;
+        Predicate<RaftMessage> lost =
+                message -> isFor(follower, message) || message.getType() == RaftMessage.Type.CAMPAIGN_NOW;
         censorBatches(batch -> {
             silenceFollower(batch);
             strike(batch, lost);
@@ -223,7 +223,7 @@ class LeaseScenarioTest {
         drop(lost);
         stage.world.runFor(600 * MILLIS);
         assertThat(mayAnswer(follower)).isFalse();
-        drop(NOTHING);
+        dropOnlyOrders();
         leader.stop(false);
         leader.start();
         stage.finish();
@@ -248,7 +248,7 @@ class LeaseScenarioTest {
     }
 
     private boolean isFollowersCampaign(RaftMessage message) {
-        return message.getType() == Type.PRE_VOTE && Ids.nodeOf(message.getFrom()) == followerId;
+        return message.getType() == RaftMessage.Type.PRE_VOTE && Ids.nodeOf(message.getFrom()) == followerId;
     }
 
     private static RangeHint hint(Machine machine) {
@@ -280,6 +280,10 @@ class LeaseScenarioTest {
             }
             return censored.build();
         });
+    }
+
+    private void dropOnlyOrders() {
+        censorBatches(batch -> {});
     }
 
     private void endCensorship() {
