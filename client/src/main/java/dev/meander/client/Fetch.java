@@ -54,6 +54,11 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
 
     abstract void finished();
 
+    /** A long answer's timeout starts anew with each part. */
+    void settledOne() {
+        progressed(bulk);
+    }
+
     /** Called once a reply's results have all been offered. */
     void replyDone() {}
 
@@ -140,7 +145,7 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
             } else if (settle(want, fetched)) {
                 want.settled = true;
                 cluster.outages.served(want.key);
-                progressed(bulk);
+                settledOne();
             }
             refused |= !want.settled;
         }

@@ -63,6 +63,11 @@ final class Get extends Operation {
                 }
 
                 @Override
+                void settledOne() {
+                    // However often a get starts again, it has one timeout.
+                }
+
+                @Override
                 void finished() {
                     fetched(found);
                 }
