@@ -231,7 +231,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
         ask.overdue = ask.overdue
                 || ask.peer.isDown(now)
                 || ask.peer.silenceNanos(now) > FAILOVER_SILENCE_NANOS
-                || (options.hedging() && ask.hedges.spend());
+                || (options.hedging()
+                        && cluster.replicas.hasQuicker(ask.work.get(0).route(), ask.peer, age)
+                        && ask.hedges.spend());
         if (age > FAILOVER_SILENCE_NANOS) {
             cluster.peers.watch(ask.peer);
         }

@@ -40,7 +40,7 @@ final class Lanes {
         Route route;
         long notBeforeNanos;
         long filedNanos;
-        /** The last round found no leader, so single writes look for one: all of them would swamp the replicas. */
+        /** Its leader fell silent or was not found, so single writes look for one: all of them would swamp the replicas. */
         boolean leaderless;
 
         Lane(Route route) {
@@ -66,6 +66,7 @@ final class Lanes {
             lane.search.restart();
         }
         lane.filedNanos = now;
+        lane.leaderless |= pending.heldBy != null && pending.heldBy.isDown(now);
         if (lane.queue.isEmpty()) {
             waiting.add(lane);
         }

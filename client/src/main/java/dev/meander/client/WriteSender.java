@@ -26,22 +26,26 @@ final class WriteSender {
     }
 
     private static final class Outbox {
+        final Peer peer;
+        final Set<Request> inFlight = new LinkedHashSet<>();
         List<PendingWrite> writes = new ArrayList<>();
         int bytes;
         int bytesInFlight;
         final BulkWindow bulk = new BulkWindow(SERVER_BYTES);
+
+        Outbox(Peer peer) {
+            this.peer = peer;
+        }
     }
 
     private static final class Request {
-        final Peer peer;
         final Outbox outbox;
         final List<PendingWrite> writes;
         final int bytes;
         final long sentNanos;
 
-        Request(Peer peer, Outbox outbox, long sentNanos) {
+        Request(Outbox outbox, long sentNanos) {
             this.sentNanos = sentNanos;
-            this.peer = peer;
             this.outbox = outbox;
             this.writes = outbox.writes;
             this.bytes = outbox.bytes;
@@ -52,7 +56,6 @@ final class WriteSender {
     private final Listener listener;
     private final Map<Peer, Outbox> unsent = new LinkedHashMap<>();
     private final Map<Peer, Outbox> outboxes = new LinkedHashMap<>();
-    private final Set<Request> inFlight = new LinkedHashSet<>();
     private long client;
 
     WriteSender(Cluster cluster, Listener listener) {
@@ -62,7 +65,7 @@ final class WriteSender {
 
     /** False if the server has too much in flight. What is offered leaves at the next {@link #flush}, or sooner. */
     boolean offer(Peer peer, PendingWrite pending) {
-        Outbox outbox = outboxes.computeIfAbsent(peer, key -> new Outbox());
+        Outbox outbox = outboxes.computeIfAbsent(peer, Outbox::new);
         if (outbox.bytesInFlight + outbox.bytes >= (pending.caller.isBulk() ? outbox.bulk.bytes() : SERVER_BYTES)) {
             return false;
         }
@@ -91,32 +94,37 @@ final class WriteSender {
      */
     void recallFromDead() {
         long now = cluster.loop.nanos();
-        for (Request request : List.copyOf(inFlight)) {
-            cluster.peers.watch(request.peer);
-            if (request.peer.isDown(now)) {
-                recall(request, request.peer.name() + " stopped answering");
+        for (Outbox outbox : List.copyOf(outboxes.values())) {
+            if (!outbox.inFlight.isEmpty()) {
+                cluster.peers.watch(outbox.peer);
+                if (outbox.peer.isDown(now)) {
+                    recall(outbox, outbox.peer.name() + " stopped answering");
+                }
             }
         }
     }
 
     void recallAll(String reason) {
-        List.copyOf(inFlight).forEach(request -> recall(request, reason));
+        List.copyOf(outboxes.values()).forEach(outbox -> recall(outbox, reason));
     }
 
-    private void recall(Request request, String reason) {
-        replied(request, Wire.failed(Failure.Code.IN_DOUBT, reason).build());
-        request.writes.forEach(pending -> pending.heldBy = request.peer);
+    private void recall(Outbox outbox, String reason) {
+        Message failure = Wire.failed(Failure.Code.IN_DOUBT, reason).build();
+        for (Request request : List.copyOf(outbox.inFlight)) {
+            replied(request, failure);
+            request.writes.forEach(pending -> pending.heldBy = outbox.peer);
+        }
     }
 
     private void send(Peer peer, Outbox outbox) {
         if (client == 0) {
             client = cluster.loop.random().nextLong(1, Long.MAX_VALUE);
         }
-        Request request = new Request(peer, outbox, cluster.loop.nanos());
+        Request request = new Request(outbox, cluster.loop.nanos());
         outbox.bytesInFlight += outbox.bytes;
         outbox.writes = new ArrayList<>();
         outbox.bytes = 0;
-        inFlight.add(request);
+        outbox.inFlight.add(request);
         WriteRequest.Builder body = WriteRequest.newBuilder();
         long deadline = Long.MAX_VALUE;
         for (PendingWrite pending : request.writes) {
@@ -128,7 +136,7 @@ final class WriteSender {
     }
 
     private void replied(Request request, Message reply) {
-        boolean awaited = inFlight.remove(request);
+        boolean awaited = request.outbox.inFlight.remove(request);
         List<WriteResult> results = reply.getWriteReply().getResultsList();
         if (awaited) {
             request.outbox.bytesInFlight -= request.bytes;
@@ -145,7 +153,7 @@ final class WriteSender {
             WriteResult result = itemized ? results.get(i) : common;
             // A recalled write is being tried again already; only good news of it still counts.
             if ((awaited || !result.hasFailure()) && !request.writes.get(i).done) {
-                listener.attempted(request.writes.get(i), request.peer, result);
+                listener.attempted(request.writes.get(i), request.outbox.peer, result);
             }
         }
     }

@@ -134,6 +134,18 @@ class RoutingTest {
     }
 
     @Test
+    void readsAreNotHedgedToServersThatAreJustAsLate() {
+        AsyncClient client = cluster.client();
+        load(client, 10_000);
+        cluster.pauseUntilNanos = cluster.loop.nanos() + 20 * MS;
+
+        List<CompletableFuture<Answer>> calls =
+                Stream.generate(() -> client.search(HERE)).limit(90).toList();
+
+        assertThat(calls).allMatch(call -> cluster.loop.await(call).explain().hedges() == 0);
+    }
+
+    @Test
     void readsMadeTogetherShareAServerAndALargeBurstStillSpreads() {
         AsyncClient client = cluster.client();
 

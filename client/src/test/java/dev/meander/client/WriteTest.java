@@ -11,9 +11,12 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure.Code;
+import dev.meander.wire.FetchReply;
+import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.Message;
 import dev.meander.wire.WireItem;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -251,6 +254,39 @@ class WriteTest {
 
         assertThat(text("x")).isEqualTo("value of x");
         assertThat(cluster.loop.nanos()).isLessThan(1600 * MS);
+    }
+
+    @Test
+    void aGetThatKeepsMissingItsItemEndsAtItsTimeout() {
+        AsyncClient hasty = cluster.client(options -> options.withTimeout(Duration.ofSeconds(1)));
+        cluster.store.put("a", "x", 1, 1);
+        FetchReply.Builder nothing = FetchReply.newBuilder().addResults(Fetched.getDefaultInstance());
+        for (int i = 0; i < 300; i++) {
+            cluster.server(1 + i % 3)
+                    .once(FETCH, (request, serve) -> Message.newBuilder().setFetchReply(nothing));
+        }
+        long start = cluster.loop.nanos();
+
+        assertThat(cluster.failure(hasty.get("a", "x")).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.loop.nanos() - start).isBetween(1000 * MS, 1050 * MS);
+    }
+
+    @Test
+    void writesTakenBackFromASilentLeaderDoNotAllAskItsFollowers() {
+        save(put("warm", "up"));
+        leader.frozen = true;
+        List<CompletableFuture<Outcome>> held = IntStream.range(0, 1000)
+                .mapToObj(i -> client.write(put("x" + i, "1")))
+                .toList();
+
+        cluster.loop.runFor(1200 * MS);
+
+        assertThat(cluster.server(2).received(WRITE).stream()
+                        .mapToInt(request -> request.getWrite().getWritesCount())
+                        .sum())
+                .isBetween(1, 30);
+        cluster.place(Span.HOMES, 3, 2, 1);
+        assertThat(held).allMatch(write -> cluster.loop.await(write).saved());
     }
 
     private static Write put(String id, String value) {

@@ -99,6 +99,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public void executeLast(Runnable task) {
+        loop.postpone(task);
+    }
+
+    @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The guard reports failures.
     public void schedule(long delayNanos, Runnable task) {
         if (!loop.isShuttingDown()) {

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /**
  * Netty's event loop, with two steps added to each pass: after input and timers, run the deferred tasks, then write
  * to each link once. Netty's own queue would cost atomic operations per task, and a task that queues itself again
- * would keep the sockets waiting.
+ * would keep the sockets waiting. Tasks postponed in an earlier pass come after all that, with writes of their own.
  */
 final class PassLoop extends SingleThreadIoEventLoop {
     /** Tasks deferred by tasks join the same pass, and so the same writes, for this long. */
@@ -19,9 +19,11 @@ final class PassLoop extends SingleThreadIoEventLoop {
 
     private final Consumer<Throwable> onUncaught;
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> postponed = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
     private final FrameWriter frames = new FrameWriter();
     private long heldSinceNanos;
+    private int postponedEarlier;
 
     PassLoop(ThreadFactory threads, Consumer<Throwable> onUncaught) {
         super(null, threads, Sockets.ioHandler());
@@ -34,6 +36,10 @@ final class PassLoop extends SingleThreadIoEventLoop {
 
     void defer(Runnable task) {
         deferred.add(task);
+    }
+
+    void postpone(Runnable task) {
+        postponed.add(task);
     }
 
     void guard(Runnable task) {
@@ -65,7 +71,7 @@ final class PassLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return !deferred.isEmpty() || !unflushed.isEmpty() || super.hasTasks();
+        return !deferred.isEmpty() || !postponed.isEmpty() || !unflushed.isEmpty() || super.hasTasks();
     }
 
     @Override
@@ -79,6 +85,11 @@ final class PassLoop extends SingleThreadIoEventLoop {
                 }
             } while (!deferred.isEmpty() && System.nanoTime() - start < CHAIN_NANOS);
         }
+        flushAll();
+        for (int left = postponedEarlier; left > 0; left--) {
+            guard(postponed.remove());
+        }
+        postponedEarlier = postponed.size();
         flushAll();
     }
 

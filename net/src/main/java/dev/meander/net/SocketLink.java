@@ -82,6 +82,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             close("the other end does not read what it is sent");
         } else {
             write(message);
+            loop.flushIfHeldLong();
         }
     }
 

@@ -34,6 +34,8 @@ public final class Calls {
     private long lastCall;
     private long cluster;
     private boolean sweeping;
+    /** No call is due before this, which spares going through the thousands that a failure holds up. */
+    private long firstDeadlineNanos = Long.MAX_VALUE;
 
     private record Call(Connection connection, long deadlineNanos, Consumer<Message> onReply) {}
 
@@ -102,7 +104,9 @@ public final class Calls {
                     onReply.accept(Wire.failed(Failure.Code.NOT_SENT, reason).build()));
             return;
         }
-        calls.put(id, new Call(connection, loop.nanos() + timeoutNanos, onReply));
+        long deadlineNanos = loop.nanos() + timeoutNanos;
+        calls.put(id, new Call(connection, deadlineNanos, onReply));
+        firstDeadlineNanos = Math.min(firstDeadlineNanos, deadlineNanos);
         if (!sweeping) {
             sweeping = true;
             loop.schedule(SWEEP_NANOS, this::sweep);
@@ -150,17 +154,26 @@ public final class Calls {
 
     private void sweep() {
         long now = loop.nanos();
-        List<Long> late = new ArrayList<>();
-        calls.forEach((id, call) -> {
-            if (call.deadlineNanos <= now) {
-                late.add(id);
-            }
-        });
-        late.forEach(id -> fail(id, "no reply in time"));
+        if (firstDeadlineNanos <= now) {
+            failLate(now);
+        }
         sweeping = !calls.isEmpty();
         if (sweeping) {
             loop.schedule(SWEEP_NANOS, this::sweep);
         }
+    }
+
+    private void failLate(long now) {
+        List<Long> late = new ArrayList<>();
+        firstDeadlineNanos = Long.MAX_VALUE;
+        calls.forEach((id, call) -> {
+            if (call.deadlineNanos <= now) {
+                late.add(id);
+            } else {
+                firstDeadlineNanos = Math.min(firstDeadlineNanos, call.deadlineNanos);
+            }
+        });
+        late.forEach(id -> fail(id, "no reply in time"));
     }
 
     private void fail(long id, String reason) {

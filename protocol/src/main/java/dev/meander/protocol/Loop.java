@@ -22,6 +22,14 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /**
+     * For the next part of long work, from the loop only. It gives way to the input that has come meanwhile, to the
+     * tasks that this input starts, and to their replies.
+     */
+    default void executeLast(Runnable task) {
+        execute(task);
+    }
+
     void schedule(long delayNanos, Runnable task);
 
     /**

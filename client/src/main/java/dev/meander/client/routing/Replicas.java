@@ -94,6 +94,18 @@ public final class Replicas {
         return choice.peer;
     }
 
+    /** Whether a replica other than {@code late} has been silent for much less than a read has waited there. */
+    public boolean hasQuicker(Route route, Peer late, long waitedNanos) {
+        long now = loop.nanos();
+        for (long voter : route.range().getMembers().getVotersList()) {
+            Peer peer = peers.ofReplica(voter);
+            if (peer != null && !peer.equals(late) && !peer.isDown(now) && peer.silenceNanos(now) < waitedNanos / 2) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static boolean isReader(RangeDescriptor range, Peer peer) {
         for (int i = 0; i < range.getReadersCount(); i++) {
             if (Ids.nodeOf(range.getReaders(i)) == peer.server.getId()) {

@@ -26,10 +26,16 @@ public final class QueryQueue {
     /** Reads that get this share of the loop, in percent, have only each other to blame for their backlog. */
     private static final int AMPLE_LOAD = 75;
 
+    private static final int SLICE_PER_WAIT = AMPLE_LOAD / (100 - AMPLE_LOAD);
+
     /** While both wait, pages get a fifth of the time for reads. */
     private static final int SMALL_TIME_PER_PAGE_TIME = 4;
 
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
+    /** A queue this young may be only a pause's, or a failure's, and is allowed to be several times as long. */
+    private static final long BURST_NANOS = 500_000_000;
+
+    private static final int BURST_BACKLOGS = 4;
     private static final long MAX_WAIT_NANOS = 1_000_000_000;
     private static final int SHORT_QUEUE = 32;
     private static final int MAX_WAITING = 20_000;
@@ -46,10 +52,19 @@ public final class QueryQueue {
     private static final class Lane {
         final ArrayDeque<Waiting> ready = new ArrayDeque<>();
         double meanNanos = 20_000;
+        long emptyNanos;
+
+        void add(Waiting read) {
+            if (ready.isEmpty()) {
+                emptyNanos = read.arrivedNanos;
+            }
+            ready.add(read);
+        }
 
         boolean isBehind(long nowNanos, long backlogNanos) {
+            long allowed = nowNanos - emptyNanos < BURST_NANOS ? BURST_BACKLOGS * backlogNanos : backlogNanos;
             // The estimate alone would refuse a burst just because the first reads after a start are slow.
-            return ready.size() * meanNanos > backlogNanos
+            return ready.size() * meanNanos > allowed
                     && nowNanos - ready.element().arrivedNanos > MAX_BACKLOG_NANOS / 4;
         }
     }
@@ -112,7 +127,7 @@ public final class QueryQueue {
             refuse(caller);
             return;
         }
-        lane.ready.add(new Waiting(read, caller, now, lane));
+        lane.add(new Waiting(read, caller, now, lane));
         runSoon();
     }
 
@@ -198,8 +213,9 @@ public final class QueryQueue {
     private void runSlice() {
         long start = loop.nanos();
         long now = start;
-        // As long as the other work that it waited for: under overload that grows, and would starve a fixed slice.
-        long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, MAX_SLICE_NANOS);
+        // In proportion to the other work that it waited for: under overload that grows, and would starve a fixed
+        // slice.
+        long slice = Math.clamp(SLICE_PER_WAIT * (start - scheduledNanos), SLICE_NANOS, MAX_SLICE_NANOS);
         boolean hadSmallReads = hasSmallReads();
         while (hasSmallReads() && now - start < slice) {
             now = small.ready.isEmpty() ? now : run(small.ready.remove(), now);

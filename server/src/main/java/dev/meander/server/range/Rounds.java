@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
  */
 final class Rounds {
     private static final long SLICE_NANOS = 300_000;
+    /** On a saturated loop the work gets a quarter of the time. With half, a burst of it would queue up the queries. */
+    private static final int WAIT_PER_SLICE = 3;
     /** Work that never runs out must not hold back acknowledgements and heartbeats. */
     private static final long MAX_HOLD_NANOS = 2_000_000;
 
@@ -80,7 +82,7 @@ final class Rounds {
     private void runSlice() {
         long now = loop.nanos();
         // On a saturated server a fixed slice would get next to none of the time, and its ranges would stall.
-        sliceEndNanos = now + Math.max(SLICE_NANOS, now - readyNanos);
+        sliceEndNanos = now + Math.max(SLICE_NANOS, (now - readyNanos) / WAIT_PER_SLICE);
         while (runNext()) {
             if (isSliceOver() && !isIdle()) {
                 giveWay();
@@ -118,6 +120,6 @@ final class Rounds {
             output.send(now);
         }
         readyNanos = loop.nanos();
-        loop.execute(this::runSlice);
+        loop.executeLast(this::runSlice);
     }
 }

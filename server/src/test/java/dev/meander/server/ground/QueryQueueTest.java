@@ -48,6 +48,35 @@ class QueryQueueTest {
         assertThat(events).filteredOn("page"::equals).hasSizeBetween(45, 50);
     }
 
+    @Test
+    void aBacklogIsBorneAsABurstButNotOnceItStands() {
+        for (int i = 0; i < 7500; i++) {
+            queue.submit(read("small", 20), caller);
+        }
+
+        host.now += 100_000_000;
+        queue.submit(read("small", 20), caller);
+        assertThat(host.refusals).isZero();
+        assertThat(queue.admitLargeAnswer()).isTrue();
+
+        host.now += 500_000_000;
+        queue.submit(read("small", 20), caller);
+        assertThat(host.refusals).isOne();
+        assertThat(queue.admitLargeAnswer()).isFalse();
+    }
+
+    @Test
+    void readsGetThreeQuartersOfASaturatedLoop() {
+        for (int i = 0; i < 1000; i++) {
+            queue.submit(read("small", 20), caller);
+        }
+        host.now += 2_000_000;
+
+        host.deferred.remove().run();
+
+        assertThat(events).hasSize(300);
+    }
+
     private QueryQueue.Read read(String name, long micros) {
         return (_, _, _) -> {
             events.add(name);
@@ -60,6 +89,7 @@ class QueryQueueTest {
         private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
         private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
         long now;
+        int refusals;
 
         /** As in the real loop, replies are written at the end, and only a timer is sure to wait for that. */
         void pass() {
@@ -96,7 +126,9 @@ class QueryQueueTest {
         }
 
         @Override
-        public void send(Message message) {}
+        public void send(Message message) {
+            refusals += message.hasFailure() ? 1 : 0;
+        }
 
         @Override
         public boolean writable() {

@@ -61,13 +61,13 @@ class RoundsTest {
     }
 
     @Test
-    void aSaturatedLoopGivesTheWorkAsMuchTimeAsItsInput() {
+    void aSaturatedLoopGivesTheWorkAQuarterOfTheTime() {
         repeat(100);
         readInput();
 
         host.run();
 
-        assertThat(events).filteredOn("input"::equals).hasSizeBetween(4, 7);
+        assertThat(events).filteredOn("input"::equals).hasSizeBetween(14, 17);
     }
 
     private void readInput() {
