@@ -5,7 +5,9 @@ import static dev.meander.check.history.Promise.MOVES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.meander.check.history.Cells;
+import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Layout;
+import dev.meander.check.history.Event.Range;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
@@ -13,7 +15,10 @@ import dev.meander.check.history.Query;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A search's covering stays near its circle, and every server that it contacted held some of that ground. */
 final class RouteRules {
@@ -29,9 +34,29 @@ final class RouteRules {
     private final History history;
     private final Verdicts verdicts;
 
+    /** At each status, how many more moves it counted than it and the one before it show. */
+    private final NavigableMap<Long, Long> unseenMoves = new TreeMap<>();
+
     RouteRules(History history, Verdicts verdicts) {
         this.history = history;
         this.verdicts = verdicts;
+        List<Layout> current =
+                history.layouts.values().stream().filter(Layout::current).toList();
+        for (int i = 1; i < current.size(); i++) {
+            unseenMoves.put(current.get(i).at(), unseenMoves(current.get(i - 1), current.get(i)));
+        }
+    }
+
+    private static long unseenMoves(Layout before, Layout after) {
+        long unseen = after.moves() - before.moves();
+        for (int i = 0; i < after.ranges().size() && unseen > 0; i++) {
+            Range range = after.ranges().get(i);
+            Set<String> arrived = new HashSet<>(range.replicas());
+            before.meeting(List.of(range.cells()))
+                    .forEach(earlier -> earlier.replicas().forEach(arrived::remove));
+            unseen -= arrived.size();
+        }
+        return Math.max(0, unseen);
     }
 
     /** How far from the centre a covering may go. A few square cells around a circle stay well within this. */
@@ -70,6 +95,10 @@ final class RouteRules {
                 strangers.removeAll(layout.holders(route.covering()));
             }
         }
+        if (!strangers.isEmpty() && strangers.size() <= unseenMovesAround(read.call())) {
+            verdicts.count(LOCAL, "searches left out, as an owner may have come and gone between two statuses", 1);
+            return;
+        }
         boolean couldStray = !holders.containsAll(latest.holders(List.of(new Cells(0, Long.MAX_VALUE))));
         verdicts.exercised(LOCAL, "searches traced, with some server off limits", couldStray ? 1 : 0);
         verdicts.count(
@@ -83,6 +112,14 @@ final class RouteRules {
                     query + " contacted " + strangers + " after " + route.chases() + " chases, but " + holders
                             + " hold its ground");
         }
+    }
+
+    /** From the status before the call to the one after it. */
+    private long unseenMovesAround(Call call) {
+        long after = Objects.requireNonNullElse(unseenMoves.ceilingKey(call.end()), call.end());
+        return unseenMoves.subMap(call.start(), true, after, true).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private static boolean unbroken(Collection<Layout> layouts, long from, long to) {

@@ -15,13 +15,16 @@ import dev.meander.check.history.Cells;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.BrokenLink;
 import dev.meander.check.history.Event.Call;
+import dev.meander.check.history.Event.Layout;
 import dev.meander.check.history.Event.Outage;
+import dev.meander.check.history.Event.Range;
 import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,29 @@ class DoctoredOutagesTest {
     @Test
     void aSearchThatAsksAStranger() {
         traced(List.of("n1", "n4"), HERE);
+        assertThat(story.broken()).containsExactly(LOCAL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 1, n4, true", "16, 1, n4 n5, false", "16, 2, n4 n5, true", "14, 2, n4, false", "17, 2, n4, false"})
+    void aStrangerIsExcusedOnlyByAMoveThatTheStatusesAroundTheSearchDoNotShow(
+            int counted, long moves, String asked, boolean excused) {
+        for (int second = 0; second < 30; second++) {
+            story.events.add(
+                    new Layout(nanos(second), true, layout(0, 0).ranges(), 0, 0, second < counted ? 0 : moves));
+        }
+        story.read(at(HERE), ok(15.1, 15.9), new Route(List.of(asked.split(" ")), List.of(Cells.at(HERE)), 0));
+        assertThat(story.broken()).isEqualTo(excused ? List.of() : List.of(LOCAL));
+    }
+
+    @Test
+    void aMoveThatTheStatusesShowExcusesNoStranger() {
+        List<Range> moved = new ArrayList<>(layout(0, 0).ranges());
+        moved.set(0, new Range(11, "ground", moved.getFirst().cells(), "n1", List.of("n1", "n2", "n6"), List.of()));
+        for (int second = 0; second < 30; second++) {
+            story.events.add(second < 16 ? layout(second, 0) : new Layout(nanos(second), true, moved, 0, 0, 1));
+        }
+        story.read(at(HERE), ok(15.1, 15.9), new Route(List.of("n4"), List.of(Cells.at(HERE)), 0));
         assertThat(story.broken()).containsExactly(LOCAL);
     }
 
