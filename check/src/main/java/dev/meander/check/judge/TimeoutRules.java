@@ -11,7 +11,7 @@ import dev.meander.check.history.Event.Write;
 /** A write, a get or a small search ends by its client's timeout, whatever has failed. */
 final class TimeoutRules {
     /** For the check's own threads, which share the machine with all the servers. */
-    private static final long SLACK = SECONDS.toNanos(2);
+    private static final long SLACK = SECONDS.toNanos(1);
 
     private final History history;
     private final Verdicts verdicts;

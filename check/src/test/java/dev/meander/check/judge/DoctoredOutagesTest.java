@@ -160,7 +160,7 @@ class DoctoredOutagesTest {
     void aCallThatOutlastsItsTimeout() {
         story.write("a", HERE, new Call(Role.LOAD, false, 0, nanos(3.1), nanos(3), Event.UNKNOWN, ""), 0);
         assertThat(story.broken()).isEmpty();
-        story.read(Query.get("bikes/a"), new Call(Role.LOAD, false, 0, nanos(6), nanos(3), Event.OK, ""));
+        story.read(Query.get("bikes/a"), new Call(Role.LOAD, false, 0, nanos(4.1), nanos(3), Event.OK, ""));
         assertThat(story.broken()).containsExactly(WHOLE);
     }
 
