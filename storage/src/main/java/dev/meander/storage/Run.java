@@ -123,9 +123,9 @@ final class Run implements AutoCloseable {
         }
     }
 
-    void delete() throws IOException {
+    DeletedFile delete() throws IOException {
         close();
-        Files.delete(path);
+        return new DeletedFile(path);
     }
 
     @Override

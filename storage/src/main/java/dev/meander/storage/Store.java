@@ -16,12 +16,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The checkpoint's rows, as a stack of sorted {@link Run}s. Each checkpoint adds one, and a thread of its own merges
  * them. All else happens on the caller's one thread, so no run is deleted under a read.
  */
 final class Store implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
     /** With this many, checkpoints wait for the merge in hand. */
     private static final int MAX_RUNS = 12 * Merge.WIDTH;
 
@@ -167,7 +171,17 @@ final class Store implements AutoCloseable {
         slot.add(result);
         commit(catalog.latest().checkpoint(), Map.of());
         for (Run input : inputs) {
-            input.delete();
+            DeletedFile deleted = input.delete();
+            mergeThread.execute(() -> free(deleted));
+        }
+    }
+
+    private void free(DeletedFile deleted) {
+        MergePace pace = new MergePace(1, System.nanoTime());
+        try (deleted) {
+            reporter.guard(() -> space.unlessFull(() -> deleted.shrink(() -> rest(pace, 0))));
+        } catch (IOException e) {
+            LOG.warn("a deleted run could not be closed", e);
         }
     }
 
