@@ -2,16 +2,22 @@ package dev.meander.launch;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Addresses of the form {@code host:port}. */
 final class Ports {
-    private static final Set<Integer> HANDED_OUT = ConcurrentHashMap.newKeySet();
+    // Below the ports that the system gives to outgoing connections, which on Linux start at 32768.
+    private static final int LOWEST = 10_000;
+    private static final int SPAN = 20_000;
+
+    private static final Set<DatagramSocket> CLAIMS = ConcurrentHashMap.newKeySet();
 
     private Ports() {}
 
@@ -22,16 +28,29 @@ final class Ports {
         return "127.0.0.1:" + port;
     }
 
+    /** One that stays free until a process of the cluster takes it, some seconds later. */
     static String anyFree() {
-        while (true) {
-            try (ServerSocket socket = new ServerSocket()) {
-                socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
-                if (HANDED_OUT.add(socket.getLocalPort())) {
-                    return loopback(socket.getLocalPort());
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        int first = ThreadLocalRandom.current().nextInt(SPAN);
+        for (int i = 0; i < SPAN; i++) {
+            int port = LOWEST + (first + i) % SPAN;
+            if (claim(port)) {
+                return loopback(port);
             }
+        }
+        throw new LaunchException("no port is free from " + LOWEST + " to " + (LOWEST + SPAN - 1));
+    }
+
+    /** Holds the UDP port of the same number until this process ends, so that no other cluster chooses it meanwhile. */
+    static boolean claim(int port) {
+        try {
+            DatagramSocket token = new DatagramSocket(port, InetAddress.ofLiteral("127.0.0.1"));
+            if (isFree(loopback(port))) {
+                return CLAIMS.add(token);
+            }
+            token.close();
+            return false;
+        } catch (SocketException taken) {
+            return false;
         }
     }
 
