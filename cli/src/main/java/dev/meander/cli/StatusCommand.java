@@ -37,12 +37,16 @@ final class StatusCommand extends ClientCommand {
         return (waitSeconds > 0 ? isHealthy(status) : status.getServing()) ? Exit.OK : Exit.UNAVAILABLE;
     }
 
-    /** The first healthy status within the time, or else the one at its end. */
+    /**
+     * The first healthy status within the time, or else the one at its end. It must rest on reports made since the wait
+     * began, because a server that has just stopped shows as up for some seconds.
+     */
     static ClusterStatus firstHealthy(Supplier<ClusterStatus> ask, int seconds) throws InterruptedException {
         for (long start = System.nanoTime(); System.nanoTime() - start < seconds * 1e9; Thread.sleep(200)) {
             try {
+                long waitedMillis = (System.nanoTime() - start) / 1_000_000;
                 ClusterStatus status = ask.get();
-                if (isHealthy(status)) {
+                if (isHealthy(status) && status.getHeardWithinMs() <= waitedMillis) {
                     return status;
                 }
             } catch (MeanderException e) {

@@ -66,6 +66,18 @@ class ClusterLifeTest {
     }
 
     @Test
+    void aRollingRestartWaitsForTheServerThatHasJustStopped() {
+        LocalCluster cluster = LocalCluster.create(dir, 3, Map.of());
+        cluster.start();
+        on("status", "--wait", 120).ok();
+
+        cluster.stopNode("n2");
+        on("status", "--wait", 5).exits(Exit.UNAVAILABLE, "");
+        cluster.startNode("n2");
+        on("status", "--wait", 120).ok();
+    }
+
+    @Test
     void aStrangerWithAServersOldPidIsLeftAlone() throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
         Process stranger = new ProcessBuilder("sleep", "60").start();

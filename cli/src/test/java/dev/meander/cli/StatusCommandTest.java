@@ -19,6 +19,13 @@ class StatusCommandTest {
     }
 
     @Test
+    void aWaitPassesOverHealthThatRestsOnEarlierReports() throws InterruptedException {
+        ClusterStatus stale = healthy.toBuilder().setHeardWithinMs(3_600_000).build();
+        Iterator<ClusterStatus> answers = List.of(stale, electing, healthy).iterator();
+        assertThat(StatusCommand.firstHealthy(answers::next, 600)).isEqualTo(healthy);
+    }
+
+    @Test
     void withoutAWaitTheFirstAnswerCounts() throws InterruptedException {
         Iterator<ClusterStatus> answers = List.of(electing, healthy).iterator();
         assertThat(StatusCommand.firstHealthy(answers::next, 0)).isEqualTo(electing);

@@ -30,6 +30,8 @@ final class Statuses {
     private final List<Runnable> waiting = new ArrayList<>();
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
     private long expiresNanos;
+    /** When the oldest of the reports came by which {@link #status} shows servers as up. */
+    private long heardNanos;
 
     Statuses(Host host, Roster roster, Ledger ledger, BooleanSupplier settled) {
         this.host = host;
@@ -39,8 +41,9 @@ final class Statuses {
     }
 
     void answer(StatusRequest request, Consumer<Message> reply) {
-        Runnable send =
-                () -> reply.accept(answered(ControlReply.newBuilder().setStatus(StatusReport.trim(status, request))));
+        Runnable send = () -> reply.accept(answered(ControlReply.newBuilder()
+                .setStatus(StatusReport.trim(status, request).toBuilder()
+                        .setHeardWithinMs((int) ((host.loop().nanos() - heardNanos) / Timing.MILLI)))));
         if (host.loop().nanos() < expiresNanos) {
             send.run();
         } else if (waiting.size() >= MAX_WAITING) {
@@ -56,6 +59,12 @@ final class Statuses {
     private void drawUp() {
         Policy policy = host.config().settings().placement();
         List<ServerState> servers = roster.states();
+        long quietMillis = servers.stream()
+                .filter(ServerState::up)
+                .mapToLong(ServerState::silentMillis)
+                .max()
+                .orElse(0);
+        heardNanos = host.loop().nanos() - quietMillis * Timing.MILLI;
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
         Problems problems = new Problems(policy, servers, roster.brokenLinks());
