@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * changes hands over many rounds. Losing this costs only a little planning.
  */
 public final class Memory {
-    public static final Memory NONE = new Memory(0, 0, 0, 0, new TreeMap<>(), Adjacency.NONE, Set.of());
+    public static final Memory NONE = new Memory(0, 0, 0, 0, new TreeMap<>(), Adjacency.NONE, Set.of(), Map.of());
 
     /** Kept by span, so that the pieces of a split inherit it. */
     record Goal(Span span, List<Long> nodes) {}
@@ -31,6 +31,9 @@ public final class Memory {
     /** The kinds of range that are being dealt out, and whose last pieces have yet to be given goals. */
     final Set<RangeKind> dealing;
 
+    /** See {@link Patience#excused}. */
+    final Map<Long, Long> excused;
+
     final Adjacency ground;
     private final NavigableMap<Key, Goal> goals;
 
@@ -41,7 +44,9 @@ public final class Memory {
             long membership,
             NavigableMap<Key, Goal> goals,
             Adjacency ground,
-            Set<RangeKind> dealing) {
+            Set<RangeKind> dealing,
+            Map<Long, Long> excused) {
+        this.excused = excused;
         this.dealing = dealing;
         this.round = round;
         this.quietRounds = quietRounds;
@@ -53,7 +58,7 @@ public final class Memory {
 
     /** The same, but no longer settled until every server has had another turn. */
     public Memory roused() {
-        return new Memory(round, 0, 0, membership, goals, ground, dealing);
+        return new Memory(round, 0, 0, membership, goals, ground, dealing, excused);
     }
 
     /** Empty for ground that is not headed anywhere. */

@@ -41,6 +41,7 @@ public final class Planner {
     private final ClusterState state;
     private final Policy policy;
     private final Memory memory;
+    private final Patience patience;
     private final Sites sites;
     private final boolean sameServers;
     private final Territories ground;
@@ -60,7 +61,8 @@ public final class Planner {
         this.state = state;
         this.policy = policy;
         this.memory = memory;
-        sites = new Sites(state, policy);
+        patience = new Patience(policy, memory.excused);
+        sites = new Sites(state, policy, patience);
         sameServers = sites.membership() == memory.membership;
         ground = new Territories(sites, LEAST_GROUND_UNIT);
         homes = new Territories(sites, LEAST_HOME_UNIT);
@@ -112,7 +114,15 @@ public final class Planner {
                 orders.given,
                 quietRounds > sweep,
                 calmRounds > sweep,
-                new Memory(memory.round + 1, quietRounds, calmRounds, sites.membership(), goals, groundLinks, dealing));
+                new Memory(
+                        memory.round + 1,
+                        quietRounds,
+                        calmRounds,
+                        sites.membership(),
+                        goals,
+                        groundLinks,
+                        dealing,
+                        patience.excused()));
     }
 
     private static int inARow(int before, boolean again) {

@@ -36,7 +36,7 @@ final class Sites {
     private final Site stranger;
     private final double busyMicros;
 
-    Sites(ClusterState cluster, Policy policy) {
+    Sites(ClusterState cluster, Policy policy, Patience patience) {
         List<ServerState> servers = cluster.servers();
         Set<Long> planners = listed(servers) < LEAST_TO_RESERVE ? Set.of() : controlVoters(cluster.ranges());
         busyMicros = policy.busyMicros();
@@ -49,7 +49,7 @@ final class Sites {
                         .add(state));
         int zone = 0;
         for (List<ServerState> members : zones.values()) {
-            long patience = isOut(members) ? policy.zoneRepairMillis() : policy.repairMillis();
+            patience.note(members);
             boolean canSpare =
                     members.getFirst().server().getZone().isEmpty() || listed(members) >= LEAST_ZONE_TO_RESERVE;
             for (ServerState state : members) {
@@ -102,17 +102,9 @@ final class Sites {
         return server.getZone().isEmpty() ? "server " + server.getName() : "zone " + server.getZone();
     }
 
-    /** Several servers that fall silent together have more likely lost their network or power than their disks. */
-    private static boolean isOut(List<ServerState> zone) {
-        List<ServerState> active = zone.stream()
-                .filter(state -> state.server().getState() == Server.State.ACTIVE)
-                .toList();
-        return active.size() > 1 && active.stream().noneMatch(ServerState::up);
-    }
-
-    private static Standing standing(ServerState state, long patienceMillis) {
+    private static Standing standing(ServerState state, Patience patience) {
         Server.State listed = state.server().getState();
-        if (listed == Server.State.GONE || state.silentMillis() > patienceMillis) {
+        if (listed == Server.State.GONE || patience.hasRunOut(state)) {
             return Standing.LOST;
         }
         if (listed == Server.State.DRAINING) {

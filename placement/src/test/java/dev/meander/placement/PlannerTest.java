@@ -213,6 +213,41 @@ class PlannerTest {
     }
 
     @Test
+    void aZoneThatReturnsOneServerAtATimeIsNotRebuiltOnTheFirst() {
+        ModelCluster cluster = grown("abcabcabcabc");
+        long copied = cluster.itemsCopied();
+        int ranges = cluster.ranges(Span.ALL).size();
+        List<Long> absent = new ArrayList<>(List.of(1L, 4L, 7L, 10L));
+        for (long millis = 600_000; !absent.isEmpty(); millis += 25_000) {
+            for (long node : absent) {
+                silence(cluster, millis, node);
+            }
+            rest(cluster);
+            silence(cluster, 0, absent.removeFirst());
+        }
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+        assertThat(cluster.ranges(Span.ALL)).hasSize(ranges);
+    }
+
+    @Test
+    void aServerThatDoesNotReturnWithItsZoneIsReplacedAfterTheUsualWait() {
+        ModelCluster cluster = grown("abcabcabc");
+        long copied = cluster.itemsCopied();
+        silence(cluster, 600_000, 1, 4, 7);
+        rest(cluster);
+        silence(cluster, 0, 1, 4);
+        rest(cluster);
+        silence(cluster, 629_000, 7);
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+
+        silence(cluster, 631_000, 7);
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(7L);
+    }
+
+    @Test
     void aDiskThatIsGoneIsReplacedAtOnceByItsSuccessor() {
         ModelCluster cluster = grown("abc");
         list(cluster, 2, Server.State.GONE);
