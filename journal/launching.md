@@ -25,6 +25,24 @@ the CPU and little of the time; a class archive brought it to 0.48 s. The JVM ca
 writes it under another name and renames it, so that commands which run together never map half a file. Only reads make it, since
 a failure to write it must not change the exit code of a write that was saved.
 
+## A rolling restart that did not wait
+
+Running the documented restart by hand, `status --wait` returned "Healthy" while the restarted server's metrics port still refused connections.
+A server shows as up until it has been silent for 3 s, and a service manager returns as soon as it has started the new process. The next server could then be stopped too.
+
+| Option | Verdict |
+|---|---|
+| A stopping server says so in its report | It may be gone before its next report, and a killed one says nothing. |
+| Health must last 3 s | Every wait takes that long, and any split starts it again. |
+| Tell operators to poll `/readyz` | It needs `--metrics`, and leaves existing scripts unsafe. |
+| The status says how old its oldest report is, and a wait accepts only reports made since it began | Chosen. Six restarts in turn took 1 to 2 s each, and the server was ready at the end of every wait. |
+
+## Any free port
+
+`--port 0` asked the kernel for a port and closed it again, seconds before the server bound it. Of 18 starts made three at a time, 2 failed with "Address already in use".
+Such ports are also given to outgoing connections and to other askers; which of the two took them was not established. Ports now come from 10000 to 29999, and the
+launcher holds the UDP port of the same number as its claim. On another machine, 18 such starts then all succeeded. Starting again on other ports was rejected, since `check` has put proxies in front of them by then.
+
 ## The demo on two cores
 
 With both compilers, seven JVMs spent most of the demo compiling. On two cores of a busy machine:

@@ -61,6 +61,12 @@ One run of cbaabe8 with PostGIS too, on three cores of a busy machine, gave 2.0,
 So **a move costs the index about 0.3 µs more**, which over three replicas is 1% to 3% of a durable move, and an insert about 0.1. A load may be slower too; its
 runs differ too much to say. Searches with values take the index as long as before.
 
+Parting `Columns` from `Block` (cd374e5) changed nothing measurable. In ten pairs of runs side by side, a move took 2.34 to 2.82 µs before and 2.34 to 2.78 after, and an
+insert 1.27 to 1.53 and 1.26 to 1.60. In four pairs, searches differed by less than their spread.
+
+Packs made the wire format version 3. Three servers of 2ea3eeb, killed after an import of 302,146 items, were started on 7f2cef4 and gave every item back.
+Each version's client was refused by the other's servers, with a message that named both versions.
+
 ## What limits it now
 
 The target for ten results is missed in two runs of three. Their profile is flat: waiting for the tree's nodes and blocks 19%, system calls 18%, messages 9%, the covering 5%,
