@@ -51,3 +51,22 @@ would turn a server's pause of 100 ms into a second of failures. So it waits for
 real machines.
 
 What is left without a budget: reads that wait on a server which has been silent for 200 ms each go to one other, as they must for a frozen server.
+
+## A call that ends late
+
+A call once ended 0.6 s past its timeout of 10 s ([outside-check.md](outside-check.md)). We repeated that run on f133400: one client, 600,000 puts, deletes,
+gets and searches a second for 8 s, three frozen servers, three cores and a heap of 2 GB.
+
+| Timeout | `maxWrites` | Latest call, past its timeout |
+|---|---|---|
+| 10 s | 500,000 | 0.05 to 0.07 s in three runs; 0.03 s with only 1,000 ids |
+| 3 s | 500,000 | 0.7 to 2.4 s in eight runs |
+| 3 s | 50,000 | 0.11 to 0.24 s in three runs |
+
+It can still happen. No deadline is missed by the logic: a timeout is a task of the client's thread, and samples of that thread showed it failing
+one write after another, between the collector's pauses of up to 0.55 s. With 10 s most writes are refused at 4 s, as unavailable, so
+few are left to expire. The original run kept no log of pauses, but one such pause would explain it. ZGC was no cure: 0.09 s late with 10 s and
+a 4 GB heap, and 4.8 s late with 3 s and 2 GB.
+
+No part of the expiry stood out in a profile. A timer on another thread would take its share of the same pauses, and cannot know whether a write is in
+doubt. So [the manual](../docs/client.md#when-the-client-is-overloaded) states the bound, and the code is unchanged.
