@@ -55,3 +55,7 @@ Real servers, 6 growing to 15 on four cores with 3 million items, 2,000 operatio
 
 Every change of a range reaches every server from three peers: 0.3 MB/s each in a layout, 0.7 MB/s in that growth. With 600 real servers on three cores, gossip took three quarters of
 the loops' samples and their layout stalled, though the control range kept its leader. With a core each it should be a few percent. Not spreading the steps within a move would about halve it.
+
+That cost comes with changes of the map, and little of it is left at rest. On f133400, 400 real servers in one JVM, with no items, used 0.22% of a core each when idle.
+Gossip's ticks were 15% of their 131 samples, and half of that is the review of peers, which grows with the cluster. In `sim/simulate layout 1000 200000000 0`
+learning from gossip was 48% of all samples, and the whole run took 112 s on one thread for all 1,000. So we left it alone.

@@ -15,7 +15,7 @@ afterwards, and all figures were measured again.
 
 | Option | |
 |---|---|
-| A pace for each range, and bursts for a slow server ([slow-ground.md](slow-ground.md)) | What cbaabe8 had. It bounds the calls, but not their bytes. |
+| A pace for each range, and bursts for a slow server ([slow-ground.md](slow-ground.md), [saturated-surge.md](saturated-surge.md)) | What cbaabe8 had. It bounds the calls, but not their bytes. |
 | Refuse at the ground | A step has cost its reading by then, and it is already in its home's log, so it must come again. |
 | **A window for each link** (`LinkWindow`) | Kept. A server may leave unread at another 2 MiB divided by the number of servers, and at least 8 KiB. A link keeps its order, so the reply to a ping shows what has been read. |
 | A longer wait before a resend | The load still grows with the number of writes that wait. |
