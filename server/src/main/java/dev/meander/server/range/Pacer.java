@@ -73,7 +73,7 @@ final class Pacer {
         return roundTrip.nanos();
     }
 
-    private long paceNanos() {
+    long paceNanos() {
         return Math.min(maxPaceNanos, (long) (stretch * roundTrip.nanos()));
     }
 }

@@ -5,6 +5,7 @@ import dev.meander.server.base.VersionClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * Says when a server's leaders propose their writes. While writes overlap, they do so only at multiples of a period on
@@ -21,6 +22,7 @@ public final class Pulse {
 
     private final Loop loop;
     private final VersionClock clock;
+    private final LongSupplier paceNanos;
     private final Executor round;
     private final long periodMicros;
     private List<Runnable> waiting = new ArrayList<>();
@@ -30,9 +32,10 @@ public final class Pulse {
 
     private long addedNanos;
 
-    Pulse(Loop loop, VersionClock clock, long maxWaitMicros, Executor round) {
+    Pulse(Loop loop, VersionClock clock, long maxWaitMicros, LongSupplier paceNanos, Executor round) {
         this.loop = loop;
         this.clock = clock;
+        this.paceNanos = paceNanos;
         this.round = round;
         this.periodMicros = Math.min(PERIOD_MICROS, maxWaitMicros);
     }
@@ -47,7 +50,8 @@ public final class Pulse {
         if (waiting.size() > 1) {
             return;
         }
-        if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
+        // Rounds that are a pulse apart gather as much by themselves.
+        if (overlaps > CROWDED_OVERLAPS && paceNanos.getAsLong() < periodMicros * 1000) {
             long waitMicros = periodMicros - Math.floorMod(clock.now(), periodMicros);
             loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));
         } else {

@@ -68,7 +68,7 @@ public final class Replicas {
         long maxPaceMicros = services.settings().get(Setting.PACE_MICROS);
         this.pacer = new Pacer(maxPaceMicros * 1000, syncs::usualNanos);
         this.rounds = new Rounds(services.loop(), new RoundOutput());
-        this.pulse = new Pulse(services.loop(), services.clock(), maxPaceMicros, rounds::addTask);
+        this.pulse = new Pulse(services.loop(), services.clock(), maxPaceMicros, pacer::paceNanos, rounds::addTask);
         this.witness = new Witness(this, disk, saved.node(), staleDisk);
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);

@@ -15,7 +15,7 @@ class PulseTest {
     private final VersionClock clock = new VersionClock(host);
     private final List<Long> waits = new ArrayList<>();
     private final List<Long> moments = new ArrayList<>();
-    private Pulse pulse = new Pulse(host, clock, 10_000, host);
+    private Pulse pulse = new Pulse(host, clock, 10_000, () -> 200_000, host);
 
     @Test
     void aLoneWriterNeverWaitsHoweverFast() {
@@ -50,7 +50,15 @@ class PulseTest {
 
     @Test
     void aLongestPaceOfZeroTurnsItOff() {
-        pulse = new Pulse(host, clock, 0, host);
+        pulse = new Pulse(host, clock, 0, () -> 0, host);
+        write(1000, 110, 1000);
+
+        assertThat(waits).hasSize(1000).containsOnly(0L);
+    }
+
+    @Test
+    void soDoRoundsThatAreAPulseApartAnyway() {
+        pulse = new Pulse(host, clock, 10_000, () -> 2_000_000, host);
         write(1000, 110, 1000);
 
         assertThat(waits).hasSize(1000).containsOnly(0L);
