@@ -44,7 +44,7 @@ That last part is reasoned, not measured.
 At first servers took an import for a surge: 5 million rows caused 367 splits, 189 merges and 785 moves for a final 181
 ranges, at 83,000 rows a second. Ranges that a layout is filling no longer split by load.
 
-The target of 500,000 a second is missed ([why](import-speed.md)): the runs above gave 59,000 to 116,000. The servers' 105 to 135 µs of CPU an
+The runs above gave 59,000 to 116,000 a second, against a target of 500,000 ([what changed since](import-speed.md)). The servers' 105 to 135 µs of CPU an
 item, warm-up of nine JVMs included, would allow 240,000 to 300,000 on 32 idle cores.
 
 ## Backups that are safe in a spreadsheet

@@ -98,7 +98,7 @@ Direct I/O is a little cheaper, but not every file system takes it. Syncing less
 | 10,000 | 20%, 0.4-0.5 ms | 9%, 2.1-2.3 ms |
 
 The p99 was 7-13 ms either way, set by the busy machine. A fixed interval was tried first and dropped, because it would
-also slow a client that writes one item at a time. What counts as crowded has since changed: see [write-path.md](write-path.md).
+also slow a client that writes one item at a time. What counts as crowded has since changed: see [write-path.md](write-path.md), and then [pulse.md](pulse.md).
 
 ## Fuzzing
 

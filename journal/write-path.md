@@ -21,6 +21,8 @@ of a move falls with the load, and hardly with the pace.
 
 ## Pace and syncs
 
+[The pulse](pulse.md) has since replaced the least pace and the spacing of syncs that this section chose.
+
 Three servers on 6 cores of a 32-core virtual machine, 2 million items, at a2efd9f. Both constants were switched every 6 s within
 one run, so each cell is one window. CPU in µs, then write p50 / p99 in ms.
 
@@ -81,6 +83,30 @@ their capacity, and a stall takes as long again to drain.
 | Rounds without slices | The median was 0.6 and 1.7 ms lower, but queries need them. |
 
 What is left is the loop's own work, about 25 µs for each move on each server. Half is applying, at 1.3 steps and 2.4 writes an entry.
+
+## Deleting runs
+
+With the pulse, we traced every write over 13 ms against syncs, pauses and the disk's other work. In a window of 15 s with a merge of all
+runs, over half of the 15,080 slow writes fell in three spells of about 150 ms. Each began as a server deleted the merge's inputs, which took 30 to
+45 ms a large file, while syncs on all three servers took 7 to 20 ms. The file system discards what it frees, and the servers share its device.
+
+| A file of 250 MB is cut by | It takes, ms | Second longest sync beside it, ms |
+|---|---|---|
+| 1 MB at a time | 379, 492 | 1.0, 3.3 |
+| **4 MB** | 309, 244 | 1.2, 1.1 |
+| 16 MB | 120, 123 | 2.3, 2.4 |
+
+So a run loses its name at once, and its space 4 MB at a time (`DeletedFile`). The same window then had 412 slow writes, and p99 fell from 24.7 to 11.0 ms; that is one run of
+each. The worst spell in the next window was syncs of 26 ms on all three servers while none was merging, which we put down to other users of the disk.
+
+We tried again to fetch a home's rows and receipts ahead, now that an entry has about a dozen writes. It saved 0.5 µs of 2.3, which is still 2% of a
+move. Not kept.
+
+## Writes refused beside a slowed server
+
+On a slow machine, at f133400, one run of `bench/measure faults` failed 165 writes while a server was stopped for 30 ms of every 40. Their kind was not recorded. With the pulse,
+12 tries did not bring it back, at 36,000 to 48,000 operations a second, on as few as two cores, or with up to five busy loops on the slowed server's.
+**The cause is not known.** We suspect the rule that refuses writes while a server's reads are behind: a refused read tries another replica, and a write cannot.
 
 ## Merges
 
