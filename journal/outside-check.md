@@ -121,6 +121,67 @@ d263637 logs the count with the import (`BulkImportTest`).
 Both runs after that fix showed about 140 splits and as many merges by the end of their first second, before the crowd came.
 No call failed, and the runs on e0b4255 had at most 3 splits by then. [The cause](write-path.md#needless-splits) was found later.
 
+## Broken links, imports, packed ids and timeouts
+
+Reading the documents against the checker showed five promises that no run against real processes touched. 3f1dbbe adds them.
+
+| Gap | Choice | Why not the other |
+|---|---|---|
+| One broken link | Two faults, aimed at a home's leader. Probes must all succeed from 5 s on. | A random pair may carry no write. |
+| Ids packed by their common beginning | A third of the searches leave out values, and one layer's ids share over 250 bytes. | Only replies without values are packed so, and the check had never asked for one. Odd ids alone would have shown nothing. |
+| An import's rows bypass memory | A load of its own, `--import`, with few reads. The servers' counter shows that the path was taken. | The usual load searches the whole globe several times a second, which has every range read into memory. |
+| Counts | Between the items that had to be there and those that may have been | |
+| Timeouts | Writes, gets and probes | A larger search may take a timeout for each part. |
+
+Each run was `./meander check --seed S` with the options shown, on six cores, and none was repeated. Most shared those cores with
+another run or a build. Without `--faults`, all 16 faults came once; seed 301 had the old checker and its 14.
+
+| Seed | Commit | Options | Writes saved | Searches | Moves under a search | Splits, merges, replica moves | Violations |
+|---|---|---|---|---|---|---|---|
+| 301 | f133400 | | 105,607 | 33,503 | 45,816 | 101, 62, 349 | 0 |
+| 302 | f133400 | `--faults broken-link,client-link --duration 90` | 72,409 | 23,801 | 14,365 | 55, 23, 111 | 0 |
+| 303 | f133400 | `--import --rate 3000 --faults kill,wipe,pause,kill-all --duration 100` | 129,628 | 40 | 0 | 97, 2, 298 | 0 |
+| 304 | 3f1dbbe | | 111,123 | 35,259 | 54,650 | 98, 65, 358 | 0; 5 by today's rule |
+| 305 | 3f1dbbe | `--import --rate 2000 --nodes 3` | 328,293 | 2,353 | 0 | 375, 56, 612 | 0 |
+| 306 | 3f1dbbe | `--nodes 9 --rate 4000` | 392,616 | 156,724 | 637,632 | 110, 68, 643 | 2, the checker's own; and the slow get |
+| 307 | 3929f52 | `--nodes 4 --set memory.mb=1` | 126,535 | 40,250 | 56,661 | 92, 62, 176 | 0 |
+| 308 | 55b90ad | `--faults broken-link,client-link --nodes 4 --duration 240 --set repair.after-ms=6000` | 165,918 | 52,254 | 40,881 | 100, 65, 254 | 0 |
+| 309 | 7f2cef4 | `--nodes 3 --rate 2000` | 186,531 | 66,345 | 162,645 | 86, 62, 142 | 0 |
+| 310 | 7f2cef4 | `--rate 8000` | 468,119 | 255,539 | 1,589,307 | 86, 45, 363 | 0 |
+| 311 | 88bbd5f | `--nodes 9` | 136,701 | 43,711 | 102,218 | 115, 73, 560 | 0 |
+| 312 | 88bbd5f | `--import --rate 3000 --faults kill,wipe,pause,kill-all,old-disk --duration 150 --set memory.mb=4` | 100,833 | 49 | 0 | 110, 17, 380 | 0 |
+
+No write was lost and no answer or count was wrong. No probe failed beside a broken link, not even in the first 5 s. The three imports
+filled at least 208, 353 and 181 replicas on disk.
+
+**A get outlasted its timeout.** In seed 304 five gets with a timeout of 3 s took 4.7 to 4.9 s, each begun as its ground lost its majority.
+A get starts again when the item is not where its home says, and from the fifth try each one renewed the deadline. d6e4cf0 fixes that.
+The rule allowed 2 s, and so missed it by 0.1 s; the printed figure for the longest call gave it away. The rule now allows 1 s, and refuses that record.
+Since the fix, the longest call has passed its timeout by 0.2 s.
+
+**The checker took a short-lived owner for a stranger.** In seed 306 two clients asked n5 for the stadium's point, and no status showed n5 there.
+Between the two statuses around those searches, 0.4 s apart, two moves were counted, and n2 went from the first to the last place
+in the range's list. So a replica most likely went to n5, in n2's zone, and came back; servers do not log moves. We had assumed that no owner
+could come and go within 2 s. Excusing strangers for 10 s after any move that the statuses do not show would have covered 83% of that run. The rule
+excuses them only between those two statuses, which is 6% of it, and on that record leaves out just these two searches.
+
+**`status` does not name a link to the control range's leader.** It reported the other end as down, in all eight such cuts of seeds 304 to 308, and named
+the link in only one. Every call was served, also in seed 308, where the cuts outlasted `repair.after-ms`. The rule does not catch this, since `status`
+then shows no leader for that server's ranges. All 12 other links in those runs were named.
+
+### The real importer, and the demo
+
+`meander import` of 2 million rows into six servers with default settings, twice. A third of the ids were ASCII, a seventh of the values empty, and
+20,000 rows on one point. Afterwards an export, and a search of the globe with values and without, were compared with the file.
+
+| Commit | Faults while it ran | Time | Result |
+|---|---|---|---|
+| 55b90ad | All servers killed; one killed; one paused | 42 s | Exit code 0, and all three equal the file |
+| 7f2cef4 | One wiped; one killed | 37 s | The same |
+
+`./meander demo --exit --no-open` on 7f2cef4: no call failed, and none of 8,760 checked answers was wrong. The stadium went from 1 range to 12,
+but no replica moved. Its first second showed 18 splits and 14 merges, before the crowd came.
+
 ## By hand
 
 | Tried | Result |
