@@ -82,6 +82,17 @@ confirm that all the failures were its.
 
 ## 400 servers
 
+The first runs, at 53acccd and 580f519, on hosts that took up to 40% of some machines' time:
+
+| Servers, cores each | Offered a second | Failed | Query p50 / p99, ms | Write p50 / p99, ms | Round trip p99, ms |
+|---|---|---|---|---|---|
+| 12, 1 | 11,400 | 0 | 2.9 / 34 | 89 / 162 | 10-12 |
+| 48, 1 | 22,800 | 0 | 2.6 / 15 | 70 / 129 | 8-16 |
+| 48, 1 | 45,600 | 265 | 40 / 2,621 | 175 / 1,049 | 42-166 |
+| 400, 1 | A disturbed ramp | From about 290,000 | | | |
+| 400, 2, with the stadium and two power losses | 190,000 | 0 | 3-4 / 47 | 34-47 / 82-672 | 12-23 |
+| The same for five minutes | 380,000 | 18% of queries | | | up to 2,000 |
+
 ### What a sparse link costs
 
 Every home writes to every ground leader, so 400 servers have 160,000 links, each with a call every two seconds. Counted on one server's
@@ -105,6 +116,8 @@ A file in random order has no runs, and was not tried at this size.
 
 ### Not solved
 
+As these stood after those runs. The first has since been [cured](broken-links.md), the second [eased](write-windows.md), and the last is [below](#the-full-peak).
+
 - **A server that reaches only some others.** Three machines lost part of their links. Two of them, in different zones, held a load at
   50,000 items a second while `status` said healthy; destroying them freed it. Their homes could not reach some ground, and kept their leaderships.
   A home should give up leading when ground that others reach stays silent to it.
@@ -120,3 +133,43 @@ A file in random order has no runs, and was not tried at this size.
 The five-minute run at the full peak flagged 8,212 of 572,755 answers. To count the servers of 1 km searches we had started three more benches, with only queries and another number of shards. Finding no marker
 of theirs, they spent the whole run putting all 20 million bikes back where they were generated. All 470 examples that the run kept are bikes, and those that we read had been moved by the run and were then elsewhere, as that
 would cause. This does not prove that all 8,212 are. The next run had no such process, and none of its 153,172 checked answers was wrong, but it had half the load and half the items. Its zone was cut off just as the load ended, and so shows nothing.
+
+## The full peak
+
+### The load machines were the limit
+
+We had blamed the servers' sparse links for the collapse at 380,000 a second. An echo program in C, on five machines and without Meander, showed that the tunnel has one
+thread a machine, and spends about 200 µs on each side of a lone request. A load machine of four cores at 3,000 requests a second was a quarter busy. One of two cores had a p99 of 48 ms, against 8.8.
+So what counts is machines rather than cores, and eight cores with four servers had been the wrong shape.
+
+| Run | Machines | Result |
+|---|---|---|
+| 12 servers, 9aa1fba | 6 of four cores, and 6 of three for the load; 1-12% stolen | At 11,400 a second, query p99 16 ms on a round trip's p99 of 11-14. No failure up to 58,900 (p99 54); from 66,000 the load lagged by seconds. |
+| 400 servers, b9bee71 | 200 and 96 | Formed in 10 s and loaded 1.4 million items a second. The machines were lost before the run, with no result. |
+| 48 servers, b6d5dde | 24 and 24; none stolen | p99 6 ms through every event. [Figures](../docs/performance.md#scale) |
+| 400 servers, b6d5dde | 134 and 60; none stolen | Five minutes at the peak with no failure, at a p99 of 26 ms |
+
+The hosts were much quieter for the last two than for any before: an idle handshake took under 1 ms rather than 2 to 3. So the gain over the earlier runs is partly theirs, and we cannot say how much.
+
+### What limits 400
+
+The JVMs used 0.27 of a core each at the peak, about 280 µs an operation, as against 270 among 48. So the server's own cost does not grow with the cluster. But the median machine was half
+busy, three fifths of that outside the JVMs, and a bare handshake had a p99 of 19 ms. Among 48 servers more load shares packets, and six times the load took machines from 33% to only 52% busy. Among
+400 a link has a call every two seconds, so twice the load should be nearly twice the packets; we did not count them. The failures of the ramp named servers on a few machines, often several servers
+of the same one, and the busiest server did two to three times the mean work. Placement knows zones but not machines, so it can put a downtown's neighbours on three servers of one; we did not confirm that it had.
+
+Searches of 1 km touched 1.66 servers in calm and 2.0 to 2.2 once the stadium had spread, with a p99 of 4 and 5. They follow the items into downtowns, where such a circle holds up to 64,000 and hot ground is spread on purpose.
+
+### A zone that returns
+
+When the zone came back after 30 s, 606 of the 794 homes were halved within a quarter of a second, about 1,800 moves followed, and the fullest server went to 1.42 times the mean. No call failed. Among 48, some 280 moves
+followed the faults. A zone counted as out only while all its servers were silent. The first to report ended that, and every other was then past the 30 s for one server, and given up.
+After a real power cut, when machines boot minutes apart, the whole zone would have been copied onto the first few. The planner's test had brought all servers back in one round, and we had taken that for the general case.
+
+| Option | Verdict |
+|---|---|
+| A zone is out while most of it is silent | The last half would still be given up at once, and two dead servers of three would wait half an hour. |
+| A fixed grace after the first return | It must outlast the slowest boot, and delays the repair of those that never return. |
+| Each return starts the usual wait anew for the rest (`Patience`) | Kept. In the planner's model, a zone of four that returns 25 s apart copied 23 million items before, of 12 million in all, and now none. |
+
+That change has not run on separate machines.
