@@ -150,9 +150,12 @@ another run or a build. Without `--faults`, all 16 faults came once; seed 301 ha
 | 310 | 7f2cef4 | `--rate 8000` | 468,119 | 255,539 | 1,589,307 | 86, 45, 363 | 0 |
 | 311 | 88bbd5f | `--nodes 9` | 136,701 | 43,711 | 102,218 | 115, 73, 560 | 0 |
 | 312 | 88bbd5f | `--import --rate 3000 --faults kill,wipe,pause,kill-all,old-disk --duration 150 --set memory.mb=4` | 100,833 | 49 | 0 | 110, 17, 380 | 0 |
+| 313 | 21be5fa | `--rate 2000 --faults wipe,old-disk,damage,majority-killed,majority-cut,broken-link,pause --duration 330` | 256,039 | 100,110 | 278,190 | 107, 73, 531 | 0 |
+| 314 | 21be5fa | | 118,051 | 37,890 | 71,552 | 98, 62, 335 | 0 |
+| 315 | 21be5fa | `--import --rate 3000 --faults kill,wipe,pause,kill-all --duration 100` | 75,926 | 30 | 0 | 59, 3, 193 | 0 |
 
-No write was lost and no answer or count was wrong. No probe failed beside a broken link, not even in the first 5 s. The three imports
-filled at least 208, 353 and 181 replicas on disk.
+No write was lost and no answer or count was wrong. No probe failed beside a broken link, not even in the first 5 s. The four imports
+filled at least 208, 353, 181 and 155 replicas on disk.
 
 **A get outlasted its timeout.** In seed 304 five gets with a timeout of 3 s took 4.7 to 4.9 s, each begun as its ground lost its majority.
 A get starts again when the item is not where its home says, and from the fifth try each one renewed the deadline. d6e4cf0 fixes that.
