@@ -52,6 +52,9 @@ values went from 20 µs to 14 at best, and by a tenth at the median of a busy ma
 So HTTP costs 12% to 17% less than Redis like for like, and from the same to 14% less than pipelined Redis. It takes five rounds to warm up. The gateway's
 largest costs are the kernel's write of 12 KB with the caller's wake-up (28%) and the text (31%).
 
+One run of f133400 on a busy machine, with servers and gateway on five cores (`--duration 1.2 --rounds 9`), gave 49 µs through HTTP against 83 for pipelined
+Redis, and 4.2 µs against 12.5 for ten results from Java. Nothing since 3f0f9ab was meant to make either cheaper, so the ratio probably depends on the machine and its load. We tuned nothing.
+
 ## What calls cost
 
 `GatewayTimings` (in launch's tests): a million items spread evenly, 128-byte values, three servers, a gateway of four threads, 32

@@ -90,6 +90,24 @@ Now the replies are written first. The machine's own noise was larger than the e
 Smaller pages did nothing for the p99, and cost requests. With no stream, that run's p99 was 3,647, early in its client's life, so it says
 nothing about the ratio of the two.
 
+## What the slowest small queries wait for
+
+We had blamed the pages on the servers' threads. A trace of each query over 0.8 ms, beside the kernel's record of scheduling, showed otherwise: 81% of them lost most of
+their time before they left their own client. That process shared three cores with the streaming one, which makes a gigabyte of garbage a second in a heap of 256 MB. Its
+collector ran 1,400 pauses in 22 s, on all three cores. The servers' collectors played next to no part.
+
+One run each at f133400, on a busy machine, with 5,000 nearest searches a second and the streams at 6.4 to 6.7 million items a second:
+
+| The two clients | p99 alone, ms | Beside the streams |
+|---|---|---|
+| On the same three cores, untraced | 0.89 | 3.8 |
+| The same, traced | 3.3, disturbed | 4.2 |
+| On two and three cores of their own, traced | 1.29 | 1.64 |
+
+With the clients apart, the queries that lost their time at a server rose from 115 to 206 of 50,000. So the pages were left as they are, and `bench/measure stream` takes
+`STREAM_CORES`; its default still shares the cores. A process that shares all its cores with a stream at full speed still misses the target of 2x. Reusing the pages'
+arrays would remove the garbage, but a caller may keep an `Answer`.
+
 ## Other choices
 
 - A nearest N that does not fit one reply first asks for up to 10,000 without values, to learn a radius, and then pages through that

@@ -25,23 +25,61 @@ on a busy machine.
   319 to 56. A round's results still leave together, since on a large cluster its packets are the dear part.
 - **A queue is no stall.** While its server is answering others, a read waits up to four delays before it is hedged.
 
-Slicing broke two things. A fixed 0.3 ms starved the ranges of a saturated server, so that in the stadium's model no piece moved; a slice now lasts as long as
-it had to wait. And a longer catch-up more often filled a tick with slow writes alone, which `WriteLimit` took for a standing queue: up to 2,933 writes
+Slicing broke two things. A fixed 0.3 ms starved the ranges of a saturated server, so that in the stadium's model no piece moved; a slice then lasted as long as
+it had to wait, which was a mistake (below). And a longer catch-up more often filled a tick with slow writes alone, which `WriteLimit` took for a standing queue: up to 2,933 writes
 of a run were refused. The second after a stall is now excused.
 
-## Measured
+## Slices that echoed each other
 
-[Performance](../docs/performance.md#when-a-server-fails) has the runs of the finished code. The traced runs were not kept.
+At f133400 a frozen server still gave 3.6 to 5.2 times the calm p99 at 28,000 operations a second. On a slower machine at 36,000 it gave 48 and 113 ms, and queries
+failed. A second trace counted the queries over 3 ms by the moment at which they were due. They came in four groups:
+
+| When, after the freeze | Slow queries in two runs | Why |
+|---|---|---|
+| 0.5 s: the client takes its writes back | 900, 890 | It sent them all to the followers, and each first use of a path links lambdas and deoptimises the message codec. |
+| While writes are held | 680, 750 | The client's young collections take 6 to 14 ms in place of 2, since the held writes survive them. |
+| 2.2 s: the leases run out | 1,200, 1,600 | Each survivor was busy for 140 to 160 ms of 180, in slices of 2 to 5 ms. The client's completing of those writes, which we had suspected, was a small part. |
+| Throughout | Tens at a time | Late in the load's own process, probably behind its compiler. |
+
+The third was a fault of design. The slices of reads and of rounds each lasted as long as they had waited, so each got half of the loop. Once reads and input
+needed more than that, both slices grew and the reads queued up until they were shed. Two survivors at peak need more than half. d6e4cf0 changed these together:
+
+- **Three quarters for reads.** A round's slice is a third of its wait, and a slice of reads three times its own.
+- **Replies first** (`Loop.executeLast`). A query used to wait for two slices of a round: the one that it arrived in, and the next, which was queued before it.
+  Replies also leave each millisecond within a long slice, so that a busy server does not look silent.
+- **A young backlog may be four times as long,** for its first half second. Sustained overload is refused as before, that much later.
+- **No hedge to a replica that is just as silent.** In one burst 200 of 460 slow queries had been hedged from one busy survivor to the other. A first version also
+  required the other's recent delay to be short, and `RoutingTest` showed that this puts off hedges after any stall.
+- **One write asks a silent leader's followers,** and the client's timers no longer walk all the held calls.
+
+The price is that a loop saturated by reads gives its ranges a quarter of the time, not half.
+
+`RATES=36000 bench/measure faults`, with four cores for the servers and four for the load, in turn, on a machine at a load of 35 to 40. Nothing failed. Query p99 in ms:
+
+| | Calm | Slowed | Frozen | Thawed | Killed |
+|---|---|---|---|---|---|
+| cd329fa | 3.7, 5.5 | 5.7, 7.6 | 15.7, 26.9 | 44.8, 24.2 | 6.8, 27.3 |
+| d6e4cf0 | 6.7, 5.3 | 3.3, 6.3 | 10.9, **18.3** | 6.1, 11.6 | 11.0, 8.8 |
+
+One shorter pair at 54,000 a second gave 4.4 against 2.0 when calm, and 28.8 against 9.5 when frozen. That machine's noise lifts the calm figure and so flatters the ratio.
+In quieter minutes, short runs of the new code at 40,000 gave 1.4 and 2.1 calm, and 5.3 and 5.6 frozen; the worst on the busy machine was 3.5 and 21.1. So **a frozen server
+still often misses the target of 3x**. [Performance](../docs/performance.md#when-a-server-fails) has the current runs. The traces were not kept.
 
 ## What is left
 
 The first failure takes paths that the optimizing compiler had left out, so the servers and the client fall back to the interpreter and compile again
-just as the held writes arrive. In the last trace, the servers' loops waited for a core two to five times as long as they ran in long passes. The client also
-completes thousands of writes in passes of 5 to 10 ms on the thread that its queries use.
+just as the held writes arrive. In the last trace, the servers' loops waited for a core two to five times as long as they ran in long passes. With the slices mended, the
+servers' single tasks set the pace of the burst: a request of a thousand writes takes up to 9 ms, and the tick's walk over the held writes 2 to 10. The client's longer
+collections remain too. All of these grow with the 2.2 s for which writes are held.
 
 | Tried | Result |
 |---|---|
 | Compiling every path from the start (`-XX:PerMethodTrapLimit=0`) | In four pairs of runs the thaw was better in all, the frozen seconds worse in three and level in one. Not kept. |
+| The same again, with `-XX:PerBytecodeTrapLimit=0`, after the slices were mended | The burst had fewer slow queries in four of five traced pairs, but p99 was lower in only four of seven pairs, and 33 ms against 8.4 in one. Not kept. |
+| Spreading a lane's held writes over 0.3 s once its leader is found | p99 of 12.5 and 20.9 ms against 9.3 and 21.1, and the longest write rose to 2.8 s. Not kept. |
+| Unlinked maps for calls in flight, so that the collector could copy them in parallel | Its longest pause was 19 ms against 12 and 16. Not kept. |
+| Generational Shenandoah in the load | A frozen p99 of 37 and 26 ms, just after the two runs above. Not kept. |
+| Forgiving a server's single stall at its first prompt reply | We guessed that one pause sent all reads to the other survivor. Only 1 of 158 windows of 50 ms was that one-sided, and p99 was 14.3 against 10.4. Not kept. |
 | A short scheduler slice for the loop's thread, with or without nice 10 for the compilers and collectors | Switched every 3 s in one calm run, the loops waited 5.28, 5.30 and 5.33 s for a core. One run with faults gave a frozen p99 of 7.7 ms against 9.2, which is within the noise. Not kept. |
 
 The bench cannot single out the queries that would have used the failed server: once the client steers round it, no query is any more its own than another.
