@@ -74,6 +74,9 @@ in the rules for merges, which those changes had not touched. Each test failed b
 | **An old disk passed as sound, and its server halted.** Peers count its log syncs, but the report of a freeze rested on a checkpoint alone. A copy from just before that had the same count, and no frozen range for the merge. | One seed | A log sync comes between the checkpoint and the report. | The same |
 | A home kept a server's silence for up to a minute without testing it, and counted it as a replica that did not answer. With its own replica cut off from the leader, it then refused a write to a range that had a majority. | One seed | A silence that nobody has tested for 2 s is forgotten. | `OldSilenceScenarioTest` |
 
+After the first two fixes, one of 10,000 seeds failed, by the last fault. After all four, 14,000 passed on 3929f52 and 14,000 on 0dd7477. So
+did 8,000 on 705c3e7 with the simulator bent towards these faults: broken links and slow work in every faulty seed, and merges ordered in all.
+
 - **Both the check and the rest.** A follower with a slow disk is in touch, so the check alone misses it. The rest alone would
   freeze a range behind a broken link for 1.5 s in every 16.5.
 - **A sync, not giving up the disk when the merge finds no frozen range.** That would also empty every replica at once if a bug
@@ -83,14 +86,16 @@ A seed's work took no time, so only a rare pause inside a task ever ended a slic
 a fifth of a server's readings of its clock. With it in every faulty seed, 300 seeds cut the applying of entries short 410 times, and
 passed. So did 1,200 runs of `ImportScenarioTest`, where the suite has 40.
 
-**Upgrading.** Six servers of 2ea3eeb took 1.4 million writes through 204 splits and 163 merges, with ids of 500 bytes, empty and 1 MiB
-values, and positions on the poles and at both zeros. They were killed during an import and a drain. One copy of the folders was opened
-with f133400 and one with 2ea3eeb. In both, every item was as its last acknowledged write or a later one had left it, and searches
-agreed with the export. The two exports of 116,000 rows differed in three, with 2,218 items in doubt at the kill.
+**Upgrading.** A cluster of 2ea3eeb grew from four servers to six under a million or more writes, with ids of 500 bytes, empty and 1 MiB
+values, and positions on the poles and at both zeros. Two runs that counted them had 204 and 294 splits, and 163 and 261 merges. All
+servers were then killed during an import and a drain. One copy of the folders was opened with 2ea3eeb, and one with newer code: f133400
+once, 21be5fa twice. In every copy each moving item was as its last acknowledged write or a later one had left it, searches agreed with
+the export, and the import ran to its end when repeated with the newer code. The two exports differed in 3, 955 and 476 lines of 116,000 to 486,000.
+Writes in flight at the kill may go either way, but the import's acknowledgements were not recorded, so for its rows that cause is presumed.
 
 **Tests that changed.** None was loosened without cause. `SearcherTest` no longer asks for the nearest rows in order of distance, since a
 reply now groups them by block and the client sorts. `bench` no longer judges a bike that an earlier run may have moved, until it has
-written it.
+written it. The outside check now excuses a server that came and went between two statuses ([its journal](outside-check.md)).
 
 Wrong guesses: that a late copy of a new item's step could undo a later change in a range without its rows (any such change loads
 them, and raises the version that a step must pass), and that a message held between two slices could leave under a newer pledge (it
