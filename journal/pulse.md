@@ -47,6 +47,23 @@ about 1 ms at the median at 35,000 moves a second, and saves the peak mix no CPU
 
 The least pace of rounds, and the two rules that shortened the spacing by bytes, are gone.
 
+## As shipped
+
+`bench/measure` in alternation, with the servers on 6 cores and the load on 2. The machine's other cores and its disk were overloaded, and it ran slower than above.
+cd6acf3 also has [the gentler deletion of runs](write-path.md#deleting-runs) and a smaller share of the loop for rounds.
+
+| Load | Commit | Server µs | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| 35,000 moves a second | f133400 | 95, 88; 93, 86; 97, 92 | 8.9, 7.3; 7.7, 8.6; 9.0, 10.8 | 52, 20; 33, 23; 46, 45 |
+| | cd6acf3 | 83, 75; 85, 81; 84, 72 | 6.4, 7.4; 8.0, 8.5; 9.1, 8.7 | 16, 23; 21, 37; 26, 66 |
+| 70,000 | f133400 | 51 | 48 | 124 |
+| | cd6acf3 | 49 | 35 | 157 |
+| Peak mix, 24,000 | f133400 | 92; 93 | 6.9; 6.4 | 29; 133 |
+| | cd6acf3 | 86; 95 | 5.0; 5.5 | 94; 128 |
+
+So a move costs an eighth less, and **the p99 of 15 ms is missed in all these runs**. It was met, at 11 and 13 ms, in two windows while the machine was quicker. The
+mix's runs show little: in three of four, query p99 was over 250 ms, and 28 calls failed as overloaded at f133400 and 7,511 at cd6acf3. We did not record whether the client or a server refused them.
+
 ## When it is off
 
 - **With few overlaps.** A rate alone would catch a lone writer on a fast disk, slow it, and let it go again. So the pulse counts proposals that meet
