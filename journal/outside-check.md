@@ -185,6 +185,34 @@ then shows no leader for that server's ranges. All 12 other links in those runs 
 `./meander demo --exit --no-open` on 7f2cef4: no call failed, and none of 8,760 checked answers was wrong. The stadium went from 1 range to 12,
 but no replica moved. Its first second showed 18 splits and 14 merges, before the crowd came.
 
+## The finished code
+
+All on 717c03f, two at a time, each on seven cores, and none repeated. Seed 401 shared its cores with a build and some tests for about two minutes.
+
+| Seed | Options | Writes saved | Searches | Moves under a search; of those, with no server in common | Searches and writes on ground without a majority | Empty, old and damaged disks rebuilt | Splits, merges, replica moves | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 401 | | 133,383 | 41,127 | 70,726; 2,905 | 295, 1,757 | 1, 1, 1 | 104, 67, 388 | 0 |
+| 402 | `--nodes 9 --rate 4000` | 319,522 | 139,429 | 792,918; 58,545 | 506, 3,221 | 1, 1, 1 | 124, 72, 617 | 0 |
+| 403 | `--import --rate 3000 --faults kill,wipe,pause,kill-all --duration 100` | 108,621 | 43 | 0 | 0 | 3, 0, 0 | 106, 14, 227 | 0 |
+| 404 | `--nodes 3 --rate 3000` | 284,293 | 101,783 | 293,175; 0 | 464, 8,055 | 1, 1, 1 | 85, 61, 119 | 0 |
+
+None of 13,248 probes beside a broken link failed, and `status` named all six links. The longest call passed its timeout by 0.12 s.
+The import filled at least 175 replicas on disk, and left promise 3 `NOT EXERCISED`.
+
+The verdicts have no count for the stadium, so these come from the records:
+
+| Seed | Puts saved on its one point | Searches answered from there | Its ranges, at first and at most | Most ranges that shared the point |
+|---|---|---|---|---|
+| 401 | 13,231 | 3,243 | 1, 12 | 7 |
+| 402 | 25,212 | 10,853 | 1, 13 | 8 |
+| 404 | 27,560 | 7,825 | 1, 13 | 7 |
+
+**Only seed 402 judged searches with every other server frozen,** 17 of them, with the control range out too. In seed 401 all 40 probes were answered,
+but a replica of their ground moved around the outage, so the rule left them out. Seed 404 counts 48, which show nothing: of three servers, none is frozen.
+
+`./meander demo --exit --no-open`: all 350,000 items outlived the kill, none of 79,717 calls failed, and none of 8,748 checked answers was wrong.
+The stadium went from 1 range to 12, but no replica moved. Its first second showed 11 splits and 9 merges, before the crowd came.
+
 ## By hand
 
 | Tried | Result |
@@ -264,3 +292,16 @@ on eight and on two; on two, 10 of 25 such requests ended early, with a plain cl
 event out of the epoll set and never puts it back, so the next write that had to wait failed. `KeptEpoll` leaves it in, and 25
 of 25 are whole. NIO for the gateway would also have avoided it, but has no timeout for a vanished peer. A new test reads in
 bursts, and fails without the fix.
+
+A third reading, of the existing tests that changed between f133400 and 717c03f. The others only gained cases.
+
+| Change | As strict, or a change of design? |
+|---|---|
+| d6e4cf0, `RoundsTest` | [By design](tail-through-failures.md#slices-that-echoed-each-other), the ranges' work gets a quarter of a saturated loop, not half. The new bounds are as tight: in a copy, a half, a third, a fifth and a fixed slice all failed them. |
+| 51f10b5, `PacerTest` | [By design](pulse.md): three cases went with the least pace and the rule by bytes. The fourth stays, the counts are still exact, and the longest pace is new. |
+| 51f10b5, `LogTest` | By the same design. Values are still exact, and the 0.7 ms between syncs is still held. As before, it tests the formula and not the loop that uses it. |
+| db79cf2, `StormScenarioTest` | Stricter: the same bound, every 0.1 s. |
+| 7405b4c, `HinderedMergeScenarioTest` | Slightly looser in its set-up, which waits for each leader but no longer asserts that it still leads 0.5 s later. With both leaders asserted in a copy, all 11 cases pass. |
+| 3929f52 and cd329fa, `LeaseScenarioTest` | The same assertions, moved into helpers. One scenario now also drops the planner's orders for 0.6 s. |
+| cd6acf3, `PulseTest` | The same assertions, with a new argument and one more case. |
+| 55b90ad, `DoctoredOutagesTest` | Stricter: a call 1.1 s past its timeout must be refused, where it was 3 s. |
