@@ -53,6 +53,9 @@ Real servers, 6 growing to 15 on four cores with 3 million items, 2,000 operatio
 
 ## Left
 
+An idle server uses up to a quarter more processor time than at 2ea3eeb. We blamed the watching thread, but looking twice a second in place of ten times gave 2.35% and 1.75%
+(5 and 553 replicas) against 2.35% and 1.95%, in one pair of runs. That is within the noise, so it was not kept.
+
 Every change of a range reaches every server from three peers: 0.3 MB/s each in a layout, 0.7 MB/s in that growth. With 600 real servers on three cores, gossip took three quarters of
 the loops' samples and their layout stalled, though the control range kept its leader. With a core each it should be a few percent. Not spreading the steps within a move would about halve it.
 

@@ -65,6 +65,19 @@ One shorter pair at 54,000 a second gave 4.4 against 2.0 when calm, and 28.8 aga
 In quieter minutes, short runs of the new code at 40,000 gave 1.4 and 2.1 calm, and 5.3 and 5.6 frozen; the worst on the busy machine was 3.5 and 21.1. So **a frozen server
 still often misses the target of 3x**. [Performance](../docs/performance.md#when-a-server-fails) has the current runs. The traces were not kept.
 
+## Without spare processor time
+
+`bench/measure faults` also ran on a slow machine beside two other experiments. Calm p99 was 5 to 11 ms there.
+
+| Commit | Operations that failed, by run | Queries among them | Frozen p99, ms |
+|---|---|---|---|
+| 2ea3eeb | 8, 2,666, 266 | 8, 30, 84 | 91, 88, 70 |
+| f133400 | 165, 19, 281, 1,358, 1,615 | 0, 19, 0, 180, 262 | 48, 113, 72, 116, 126 |
+| 83cb91d | 0, **10,224**, 0 | 0, 1,240, 0 | 44, 142, 23 |
+
+In that second run the host kept the processors waiting for 673 s in all, against 4 to 31 s in the runs around it, and the calm p99 was 38 ms. We did not find out what refused the writes; twelve
+tries elsewhere did not reproduce it. The suspect is the rule that refuses writes while queries are crowded out.
+
 ## What is left
 
 The first failure takes paths that the optimizing compiler had left out, so the servers and the client fall back to the interpreter and compile again
