@@ -34,7 +34,13 @@ class FormatOneTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1-expected-import.zip", "format-1-items-before.zip", "format-1-fresh.zip"})
+    @ValueSource(
+            strings = {
+                "format-1-expected-import.zip",
+                "format-1-items-before.zip",
+                "format-1-fresh.zip",
+                "format-1-0.2.0.zip"
+            })
     void soDoesOneThatExpectsAnImport(String archive, @TempDir Path dir) throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
         List<Item> items = unpack(archive, cluster);
