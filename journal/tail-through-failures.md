@@ -52,7 +52,9 @@ needed more than that, both slices grew and the reads queued up until they were 
   required the other's recent delay to be short, and `RoutingTest` showed that this puts off hedges after any stall.
 - **One write asks a silent leader's followers,** and the client's timers no longer walk all the held calls.
 
-The price is that a loop saturated by reads gives its ranges a quarter of the time, not half.
+The price is that a loop saturated by reads gives its ranges a quarter of the time, not half. We feared that this would starve a surge's moves again. In six pairs of
+`sim/simulate surge` (24 and 36 servers, 4,000 to 7,000 writes a second), b6d5dde failed 11 calls in one run and 345f5e6 none. In the heaviest runs, writes took about a second longer to recover from the zone's cut.
+Other changes lie between those commits too.
 
 `RATES=36000 bench/measure faults`, with four cores for the servers and four for the load, in turn, on a machine at a load of 35 to 40. Nothing failed. Query p99 in ms:
 
