@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
  * its CRC32C (4), the payload.
  */
 final class FrameWriter {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
     static final int HEADER_BYTES = 8;
     static final int MAX_PAYLOAD_BYTES = Link.MAX_MESSAGE_BYTES;
 

@@ -16,26 +16,34 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The real clock and real sockets, on one thread. The thread is a daemon: it does not keep a process alive. */
 public final class NettyRuntime implements Loop, Network, AutoCloseable {
-    private final long originNanos = System.nanoTime();
+    private final long originNanos;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Security security;
     private final PassLoop loop;
     private final ThreadPoolExecutor lookups;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private NettyRuntime(String threadName, Security security, Consumer<Throwable> onUncaught) {
+    /** The threads of its read links, which end with it. */
+    private final List<NettyRuntime> children = new CopyOnWriteArrayList<>();
+
+    private NettyRuntime(String threadName, long originNanos, Security security, Consumer<Throwable> onUncaught) {
+        this.originNanos = originNanos;
         this.security = security;
         this.loop = new PassLoop(new DefaultThreadFactory(threadName, true), onUncaught);
         this.lookups = new ThreadPoolExecutor(
@@ -50,7 +58,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
 
     /** Whatever a task or a link's handler throws goes to {@code onUncaught}, on the loop, which then carries on. */
     public static NettyRuntime start(String threadName, Security security, Consumer<Throwable> onUncaught) {
-        return new NettyRuntime(threadName, security, onUncaught);
+        return new NettyRuntime(threadName, System.nanoTime(), security, onUncaught);
     }
 
     public EventLoop eventLoop() {
@@ -113,7 +121,26 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
 
     @Override
     public Link connect(String address, Link.Handler handler) {
-        SocketLink link = new SocketLink(loop, security, handler, null);
+        return connect(address, handler, false);
+    }
+
+    @Override
+    public Network forReads() {
+        return new Network() {
+            @Override
+            public Link connect(String address, Link.Handler handler) {
+                return NettyRuntime.this.connect(address, handler, true);
+            }
+
+            @Override
+            public void listen(String address, Link.Handler handler) {
+                NettyRuntime.this.listen(address, handler);
+            }
+        };
+    }
+
+    private Link connect(String address, Link.Handler handler, boolean forReads) {
+        SocketLink link = SocketLink.dialled(loop, security, handler, forReads);
         execute(() -> {
             try {
                 InetSocketAddress named = Sockets.parse(address);
@@ -156,7 +183,27 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
         listen(address, handler, Occupancy.ofThisProcess());
     }
 
+    @Override
+    public void listen(
+            String address, Link.Handler handler, int readThreads, Function<Loop, Link.Handler> readHandler) {
+        listen(address, handler, Occupancy.ofThisProcess(), readThreads, readHandler);
+    }
+
     void listen(String address, Link.Handler handler, Occupancy occupancy) {
+        listen(address, handler, occupancy, 0, thread -> handler);
+    }
+
+    private void listen(
+            String address,
+            Link.Handler handler,
+            Occupancy occupancy,
+            int readThreads,
+            Function<Loop, Link.Handler> readHandler) {
+        SocketLink.Listener shared = new SocketLink.Listener(occupancy, new ReadThreads(readThreads, number -> {
+            NettyRuntime child = new NettyRuntime("query" + number, originNanos, security, loop::uncaught);
+            children.add(child);
+            return new ReadThreads.Reader(child.loop, readHandler.apply(child), new AtomicInteger());
+        }));
         InetSocketAddress local = security.listenAddress(address);
         // Registering and binding apart completes at once on the loop, where waiting for bind() alone would deadlock.
         Channel listener = serverBootstrap()
@@ -164,7 +211,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (occupancy.enter(channel)) {
-                            channel.pipeline().addLast(new SocketLink(loop, security, handler, occupancy));
+                            channel.pipeline().addLast(SocketLink.accepted(loop, security, handler, shared));
                         } else {
                             Sockets.close(channel);
                         }
@@ -186,16 +233,28 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
      * thread. Waits for that, unless it is called on the loop.
      */
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored")
     public void close() {
+        beginClosing();
+        if (!loop.inEventLoop()) {
+            awaitEnd();
+            children.forEach(NettyRuntime::awaitEnd);
+        }
+    }
+
+    private void awaitEnd() {
+        if (!loop.inEventLoop()) {
+            loop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void beginClosing() {
         if (closed.compareAndSet(false, true)) {
             execute(() -> {
                 lookups.shutdownNow();
+                children.forEach(NettyRuntime::beginClosing);
                 loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             });
-        }
-        if (!loop.inEventLoop()) {
-            loop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);
         }
     }
 }

@@ -3,13 +3,16 @@ package dev.meander.net;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Counts a listener's connections. A process that runs out of file descriptors can no longer write its disk. */
 final class Occupancy {
     private static final int MAX_CLIENTS = 20_000;
 
     private final int maxClients;
-    private int open;
+
+    /** A read link closes on its own thread. */
+    private final AtomicInteger open = new AtomicInteger();
 
     Occupancy(int maxClients) {
         this.maxClients = maxClients;
@@ -24,13 +27,13 @@ final class Occupancy {
 
     /** False if it must be closed unheard. Up to half as many again are heard: to be told why not, or as nodes. */
     boolean enter(Channel channel) {
-        open++;
-        channel.closeFuture().addListener(closed -> open--);
-        return open <= maxClients + maxClients / 2;
+        int count = open.incrementAndGet();
+        channel.closeFuture().addListener(closed -> open.decrementAndGet());
+        return count <= maxClients + maxClients / 2;
     }
 
     boolean hasRoomForClients() {
-        return open <= maxClients;
+        return open.get() <= maxClients;
     }
 
     String refusal() {

@@ -1,13 +1,15 @@
 package dev.meander.net;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.net.FrameReader.BadFrameException;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Greeting;
 import dev.meander.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -22,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection. The caller's first frame is its token, which may be empty. The listener answers with an empty
+ * One TCP connection. The caller's first frame is a {@link Greeting}. The listener answers with an empty
  * message, which opens the link, or with a failure.
  */
 final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
@@ -35,14 +37,20 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     private enum State {
         GREETING,
+        /** On its way to a read thread, where another object takes this one's place. */
+        MOVED,
         OPEN,
         CLOSED
     }
 
+    /** What all links of one listening socket share. */
+    record Listener(Occupancy occupancy, ReadThreads readThreads) {}
+
     private final PassLoop loop;
     private final Security security;
     private final Handler handler;
-    private final @Nullable Occupancy listener;
+    private final @Nullable Listener listener;
+    private final boolean forReads;
     private final boolean accepted;
     private final FrameReader reader = new FrameReader();
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
@@ -53,8 +61,17 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private @Nullable Future<?> greetingTimer;
     private String lastFailure = "closed by the other end";
 
-    /** {@code listener} is null for a link that this end dials. */
-    SocketLink(PassLoop loop, Security security, Handler handler, @Nullable Occupancy listener) {
+    static SocketLink dialled(PassLoop loop, Security security, Handler handler, boolean forReads) {
+        return new SocketLink(loop, security, handler, null, forReads);
+    }
+
+    static SocketLink accepted(PassLoop loop, Security security, Handler handler, Listener listener) {
+        return new SocketLink(loop, security, handler, listener, false);
+    }
+
+    private SocketLink(
+            PassLoop loop, Security security, Handler handler, @Nullable Listener listener, boolean forReads) {
+        this.forReads = forReads;
         this.loop = loop;
         this.security = security;
         this.handler = handler;
@@ -108,7 +125,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     void close(String reason) {
-        if (state == State.CLOSED) {
+        if (state == State.CLOSED || state == State.MOVED) {
             return;
         }
         state = State.CLOSED;
@@ -143,8 +160,12 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             security.secureAccepted(socket);
         } else {
             security.secureDialled(socket);
-            byte[] token = security.token();
-            loop.frames().write(token, outbox.reserve(token.length));
+            byte[] greeting = Greeting.newBuilder()
+                    .setToken(ByteString.copyFrom(security.token()))
+                    .setForReads(forReads)
+                    .build()
+                    .toByteArray();
+            loop.frames().write(greeting, outbox.reserve(greeting.length));
             outbox.written();
         }
     }
@@ -154,6 +175,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         ByteBuf bytes = (ByteBuf) input;
         if (state == State.CLOSED) {
             bytes.release();
+        } else if (state == State.MOVED) {
+            // The caller did not wait for the answer to its greeting.
+            bytes.release();
+            Sockets.close(context.channel());
         } else {
             unread.add(bytes);
             readFrames();
@@ -202,7 +227,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
                     }
                     deliver(FrameReader.parse(payload));
                 } else if (accepted) {
-                    admit(new String(payload, UTF_8));
+                    admit(greeting(payload));
                 } else {
                     greeted(FrameReader.parse(payload));
                 }
@@ -224,12 +249,48 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         loop.flushIfHeldLong();
     }
 
-    private void admit(String token) throws BadFrameException {
-        Access proved = security.admit(requireNonNull(channel), token);
-        boolean node = security.requiresToken() && proved == Access.PEER;
-        if (!node && !requireNonNull(listener).hasRoomForClients()) {
-            throw new BadFrameException(Failure.Code.OVERLOADED, listener.refusal());
+    private static Greeting greeting(byte[] payload) throws BadFrameException {
+        try {
+            return Greeting.parseFrom(payload);
+        } catch (InvalidProtocolBufferException e) {
+            throw FrameReader.unreadable(e);
         }
+    }
+
+    private void admit(Greeting greeting) throws BadFrameException {
+        Channel socket = requireNonNull(channel);
+        Access proved = security.admit(socket, greeting.getToken().toStringUtf8());
+        boolean node = security.requiresToken() && proved == Access.PEER;
+        Occupancy occupancy = requireNonNull(listener).occupancy;
+        if (!node && !occupancy.hasRoomForClients()) {
+            throw new BadFrameException(Failure.Code.OVERLOADED, occupancy.refusal());
+        }
+        ReadThreads.Reader thread =
+                greeting.getForReads() && unread.isEmpty() ? listener.readThreads.assign(socket) : null;
+        if (thread == null) {
+            welcome(proved);
+        } else {
+            moveTo(thread, socket, proved);
+        }
+    }
+
+    /** The caller sends nothing until it is welcomed, so nothing is in flight either way while the socket moves. */
+    private void moveTo(ReadThreads.Reader thread, Channel socket, Access proved) {
+        state = State.MOVED;
+        stopGreetingTimer();
+        SocketLink moved = accepted(thread.loop(), security, thread.handler(), requireNonNull(listener));
+        socket.deregister()
+                .addListener(left -> thread.loop().register(socket).addListener(arrived -> {
+                    if (arrived.isSuccess() && socket.isActive()) {
+                        socket.pipeline().replace(this, null, moved);
+                        moved.channel = socket;
+                        moved.outbox = new Outbox(thread.loop(), socket);
+                        moved.welcome(proved);
+                    }
+                }));
+    }
+
+    private void welcome(Access proved) {
         write(Message.getDefaultInstance());
         open(proved);
     }
