@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 
 /** A request to the control range, through any server. All of them are safe to repeat. */
 final class ControlCall extends Operation {
-    private static final long ATTEMPT_NANOS = 4_000_000_000L;
 
     private final ControlRequest request;
     private final Consumer<ControlReply> onReply;
@@ -25,7 +24,7 @@ final class ControlCall extends Operation {
     @Override
     void advance() {
         String address = cluster.feed.source();
-        long timeout = Math.min(ATTEMPT_NANOS, nanosLeft());
+        long timeout = Math.min(cluster.map.failover().stallNanos(), nanosLeft());
         cluster.calls.call(
                 address, Message.newBuilder().setControl(request), timeout, reply -> replied(address, reply));
     }
@@ -46,7 +45,9 @@ final class ControlCall extends Operation {
         Failure failure = Peers.failureOf(reply);
         MeanderException error = MeanderException.of(failure);
         boolean lost = Peers.isLost(reply);
-        boolean unreachable = lost && cluster.map.position() == 0 && cluster.loop.nanos() - startNanos > ATTEMPT_NANOS;
+        boolean unreachable = lost
+                && cluster.map.position() == 0
+                && cluster.loop.nanos() - startNanos > cluster.map.failover().stallNanos();
         if (error.code() == ErrorCode.UNAVAILABLE) {
             // Also when the time is up, or every later call would wait for the same server.
             cluster.feed.leave(address);

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One question to the leader of a home. */
 final class Locate extends Operation {
-    private static final long ATTEMPT_NANOS = 3_000_000_000L;
     private static final long WATCH_NANOS = 100_000_000;
 
     private final Key key;
@@ -49,7 +48,8 @@ final class Locate extends Operation {
         asked = peer;
         if (route != null && peer != null) {
             Message.Builder message = Message.newBuilder().setLocate(request);
-            cluster.peers.call(peer, message, ATTEMPT_NANOS, reply -> replied(peer, route, reply));
+            cluster.peers.call(
+                    peer, message, cluster.map.failover().electionNanos(), reply -> replied(peer, route, reply));
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
         } else if (cluster.isHopeless(route)) {
             giveUp(route);

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.routing.LeaderSearch;
 import dev.meander.client.routing.Peer;
 import dev.meander.geo.Key;
+import dev.meander.protocol.RequestLimits;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class PendingWrite {
     long deadlineNanos;
     /** 0 until it is first sent. */
     long stamp;
+
+    /** The id that its stamp belongs to. */
+    long client;
     /** Some attempt may take effect, so the write can no longer be refused. */
     boolean inDoubt;
 
@@ -81,7 +85,7 @@ final class PendingWrite {
 
     /** Two plain puts in a row need only the second to be sent. */
     boolean supersedes(PendingWrite earlier) {
-        return isPlainPut() && earlier.isPlainPut();
+        return isPlainPut() && earlier.isPlainPut() && earlier.superseded.size() < RequestLimits.MAX_FOLDED;
     }
 
     void absorb(PendingWrite earlier) {
@@ -91,7 +95,7 @@ final class PendingWrite {
         earlier.superseded = List.of();
     }
 
-    dev.meander.wire.Write toWire(long client) {
+    dev.meander.wire.Write toWire() {
         return dev.meander.wire.Write.newBuilder()
                 .setName(write.name.toWire())
                 .setDelete(write.delete)

@@ -18,8 +18,6 @@ import java.util.Set;
 final class WriteSender {
     private static final int REQUEST_BYTES = 256 << 10;
     private static final int SERVER_BYTES = 2 << 20;
-    /** A write may wait out an election and a lease, but a reply that was lost must not hold it until its deadline. */
-    private static final long ATTEMPT_NANOS = 4_000_000_000L;
 
     interface Listener {
         void attempted(PendingWrite pending, Peer peer, WriteResult result);
@@ -56,7 +54,6 @@ final class WriteSender {
     private final Listener listener;
     private final Map<Peer, Outbox> unsent = new LinkedHashMap<>();
     private final Map<Peer, Outbox> outboxes = new LinkedHashMap<>();
-    private long client;
 
     WriteSender(Cluster cluster, Listener listener) {
         this.cluster = cluster;
@@ -70,7 +67,8 @@ final class WriteSender {
             return false;
         }
         if (pending.stamp == 0) {
-            pending.stamp = cluster.peers.nextStamp();
+            pending.client = cluster.peers.stamps.client();
+            pending.stamp = cluster.peers.stamps.next();
         }
         if (outbox.writes.isEmpty()) {
             unsent.put(peer, outbox);
@@ -117,9 +115,6 @@ final class WriteSender {
     }
 
     private void send(Peer peer, Outbox outbox) {
-        if (client == 0) {
-            client = cluster.loop.random().nextLong(1, Long.MAX_VALUE);
-        }
         Request request = new Request(outbox, cluster.loop.nanos());
         outbox.bytesInFlight += outbox.bytes;
         outbox.writes = new ArrayList<>();
@@ -128,10 +123,11 @@ final class WriteSender {
         WriteRequest.Builder body = WriteRequest.newBuilder();
         long deadline = Long.MAX_VALUE;
         for (PendingWrite pending : request.writes) {
-            body.addWrites(pending.toWire(client));
+            body.addWrites(pending.toWire());
             deadline = Math.min(deadline, pending.deadlineNanos);
         }
-        long timeout = Math.min(ATTEMPT_NANOS, deadline - cluster.loop.nanos());
+        // A write may wait out an election and a lease, but a reply that was lost must not hold it until its deadline.
+        long timeout = Math.min(cluster.map.failover().stallNanos(), deadline - cluster.loop.nanos());
         cluster.peers.call(peer, Message.newBuilder().setWrite(body), timeout, reply -> replied(request, reply));
     }
 

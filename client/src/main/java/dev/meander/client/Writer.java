@@ -239,6 +239,7 @@ final class Writer implements Lanes.Owner {
                 if (pending.inDoubt) {
                     order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, "its home no longer remembers it");
                 } else {
+                    cluster.peers.stamps.refused(pending.stamp);
                     pending.stamp = 0;
                     delayed.add(pending);
                 }

@@ -35,6 +35,8 @@ final class FakeCluster implements Network {
     /** What map requests are told. */
     final ClusterMap published = new ClusterMap(2);
 
+    long clockJumpMicros;
+
     /** Runs before any server takes a request. */
     Runnable beforeRequest = () -> {};
 
@@ -75,7 +77,7 @@ final class FakeCluster implements Network {
     }
 
     long clockMicros() {
-        return 1_800_000_000_000_000L + loop.nanos() / 1000;
+        return clockJumpMicros + 1_800_000_000_000_000L + loop.nanos() / 1000;
     }
 
     /** Makes the span a range on these servers, led by the first. Returns its id, which follows from its start. */

@@ -78,6 +78,17 @@ class WriteTest {
     }
 
     @Test
+    void stampsThatAreAheadOfTheServersStartAgainFromTheirClock() {
+        save(put("x", "1"));
+        cluster.clockJumpMicros = -600_000_000;
+        leader.refuse(WRITE, Code.STALE_STAMP, 1);
+
+        save(put("x", "2"));
+
+        assertThat(stamps().get(2)).isBetween(cluster.clockMicros() - 2000, cluster.clockMicros());
+    }
+
+    @Test
     void unavailableIsTriedOnceOnEachReplicaAndThenRefused() {
         leader.refuse(WRITE, Code.UNAVAILABLE, 10);
         long start = cluster.loop.nanos();

@@ -39,6 +39,7 @@ public final class ClusterMap {
 
     private long position;
     private int serverCount;
+    private Failover failover = Failover.UNKNOWN;
 
     /** {@code feed} is random: it tells this map's positions from any other's. */
     public ClusterMap(long feed) {
@@ -48,6 +49,15 @@ public final class ClusterMap {
     /** Rises with every change. */
     public long position() {
         return position;
+    }
+
+    public Failover failover() {
+        return failover;
+    }
+
+    /** A server has this from its settings, and a client from a server. */
+    public void setElectionMs(int electionMs) {
+        failover = new Failover(electionMs, failover.leaseMs());
     }
 
     public @Nullable Route route(Key key) {
@@ -94,6 +104,9 @@ public final class ClusterMap {
         if (span.isEmpty() || isKnown(span, hint)) {
             return;
         }
+        if (hint.getRange().getLeaseMs() > failover.leaseMs()) {
+            failover = new Failover(failover.electionMs(), hint.getRange().getLeaseMs());
+        }
         Key from = span.start();
         RangeHint best = hint;
         List<Span> won = new ArrayList<>();
@@ -131,7 +144,8 @@ public final class ClusterMap {
     }
 
     public MapReply changesSince(MapRequest request) {
-        MapReply.Builder reply = MapReply.newBuilder().setFeed(feed).setPosition(position);
+        MapReply.Builder reply =
+                MapReply.newBuilder().setFeed(feed).setPosition(position).setElectionMs(failover.electionMs());
         long since = request.getFeed() == feed ? request.getPosition() : 0;
         for (Map.Entry<Long, Object> change : changes.tailMap(since, false).entrySet()) {
             if (change.getValue() instanceof Server server) {

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The longest lists that a client's request may hold. A server works through a request without a break. */
 public final class RequestLimits {
+    /** The earlier puts that one write may stand for. */
+    public static final int MAX_FOLDED = 1 << 17;
+
     public static final int MAX_LAYERS = 256;
     public static final int MAX_SPANS = 16_384;
     public static final int MAX_PLACES = 1000;

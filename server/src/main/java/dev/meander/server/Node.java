@@ -40,8 +40,6 @@ import java.util.TreeMap;
 
 /** One server: its parts, their tick, and which part takes which message. Made and used only on its loop. */
 public final class Node {
-    private static final long MAX_HANDOVER_NANOS = 5_000_000_000L;
-
     /** Whoever runs the node. After either call the node does nothing more, and its loop should be stopped. */
     public interface Owner {
         /** This disk must not be used again: start anew with an empty one. */
@@ -72,6 +70,8 @@ public final class Node {
         SavedState saved = SavedState.read(disk, loop.random());
         ClusterMap map = new ClusterMap(loop.random().nextLong());
         map.learn(saved.servers());
+        map.setElectionMs((int)
+                (config.settings().get(Setting.TICK_MS) * config.settings().get(Setting.ELECTION_TICKS)));
         Services shared = new Services(
                 saved.node().getNode(),
                 loop,
@@ -118,7 +118,7 @@ public final class Node {
     /** Hands over leadership and lets read leases run out, so that stopping this server stalls nothing. */
     public void handOver(Runnable done) {
         replicas.beginStopping();
-        awaitHandOver(loop.nanos() + MAX_HANDOVER_NANOS, done);
+        awaitHandOver(loop.nanos() + services.map().failover().callNanos(), done);
     }
 
     public Host host() {

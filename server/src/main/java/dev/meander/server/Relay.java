@@ -16,9 +16,8 @@ import java.util.TreeMap;
 /** Passes a call on to a server that its sender cannot reach, and the reply back. */
 final class Relay {
     /** No sender waits longer. */
-    private static final long TIMEOUT_NANOS = 5_000_000_000L;
-
     private static final long MAX_BYTES = 32 << 20;
+
     private static final int CALL_BYTES = 512;
     private static final long LASTING_NANOS = 2_000_000_000L;
     private static final long LATELY_NANOS = 5_000_000_000L;
@@ -60,17 +59,21 @@ final class Relay {
         closeNanos = services.loop().nanos() + IDLE_NANOS;
         services.counters().count(CALLS_RELAYED);
         calls.setCluster(reply.cluster());
-        calls.call(address, request.toBuilder().clearRelayTo(), TIMEOUT_NANOS, answer -> {
-            bytes -= size;
-            boolean answered = answer.getCall() != 0;
-            if (answered && fromClient) {
-                // The client stamps its writes by the clock in this reply.
-                services.clock().observe(answer.getClock());
-                long now = services.loop().nanos();
-                served.merge(node, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
-            }
-            reply.accept(answer.toBuilder().setRelayTo(answered ? node : 0));
-        });
+        calls.call(
+                address,
+                request.toBuilder().clearRelayTo(),
+                services.map().failover().callNanos(),
+                answer -> {
+                    bytes -= size;
+                    boolean answered = answer.getCall() != 0;
+                    if (answered && fromClient) {
+                        // The client stamps its writes by the clock in this reply.
+                        services.clock().observe(answer.getClock());
+                        long now = services.loop().nanos();
+                        served.merge(node, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
+                    }
+                    reply.accept(answer.toBuilder().setRelayTo(answered ? node : 0));
+                });
     }
 
     /** The servers that clients keep reaching through this one. One call may only have met a server as it woke. */

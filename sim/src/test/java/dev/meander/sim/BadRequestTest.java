@@ -108,6 +108,64 @@ class BadRequestTest {
     }
 
     @Test
+    void noStampMovesTheVersionClock() {
+        long clock = now();
+        long began = stage.world.now();
+        for (long lead = 1000; lead < 1L << 52; lead *= 2) {
+            for (int i = 0; i < 20; i++) {
+                outcome(write(now() + lead));
+            }
+        }
+        assertClockKeptTime(clock, began);
+    }
+
+    @Test
+    void noFoldedPutsMoveTheVersionClock() {
+        long clock = now();
+        long began = stage.world.now();
+        for (int folded = 1; folded <= 1 << 24; folded *= 2) {
+            for (int i = 0; i < 40; i++) {
+                outcome(write(now()).setFolded(folded));
+            }
+        }
+        assertClockKeptTime(clock, began);
+    }
+
+    @Test
+    void aWriteStampedAheadAppliesOnceHoweverLateItIsRepeated() {
+        Write.Builder write = write(now() + 400_000);
+        assertThat(outcome(write)).isEqualTo(Failure.Code.UNKNOWN);
+        Point elsewhere = new Point(10, 10);
+        stage.put(bike(0), elsewhere);
+        for (int second = 0; second < 45; second++) {
+            outcome(write);
+            stage.put(bike(1), PLACE);
+            stage.world.runFor(SECONDS);
+        }
+        assertThat(outcome(write)).isEqualTo(Failure.Code.STALE_STAMP);
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(elsewhere, 1)))
+                        .hits())
+                .hasSize(1);
+    }
+
+    /** Also after the home has had a new leader, which reads its versions from the log. */
+    private void assertClockKeptTime(long clockMicros, long beganNanos) {
+        Key home = bike(0).stored().homeKey();
+        Machine old = stage.leader(home);
+        stage.lead(
+                home,
+                stage.cluster.running().stream()
+                        .filter(other -> !other.equals(old))
+                        .findFirst()
+                        .orElseThrow());
+        stage.put(bike(0), PLACE);
+        long ranMicros = now() - clockMicros;
+        // The simulated clocks run up to 2.5% fast.
+        assertThat(ranMicros).isLessThan((stage.world.now() - beganNanos) / 1000 * 103 / 100 + 10_000);
+    }
+
+    @Test
     void writesCannotRunTheVersionClockOut() {
         long decade = 10L * 365 * 24 * 3600 * 1_000_000;
         for (int i = 0; i < 100; i++) {

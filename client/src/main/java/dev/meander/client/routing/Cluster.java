@@ -40,7 +40,7 @@ public final class Cluster {
         calls = new Calls(loop, network);
         alarms = new Alarms(loop);
         hedgeDelay = new HedgeDelay(loop);
-        outages = new Outages(loop);
+        outages = new Outages(loop, map);
         throttle = new Throttle(loop);
         peers = new Peers(loop, calls, hedgeDelay);
         replicas = new Replicas(loop, peers);

@@ -154,6 +154,7 @@ public final class MapFeed {
     private void learn(String address, MapReply reply) {
         long before = map.position();
         map.learn(reply);
+        map.setElectionMs(reply.getElectionMs());
         next = MapRequest.newBuilder()
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())

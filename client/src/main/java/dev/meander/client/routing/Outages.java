@@ -2,6 +2,7 @@ package dev.meander.client.routing;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,9 +13,6 @@ import java.util.function.Predicate;
  * hope has passed, later ones fail after one try of each replica, so that they do not crowd out calls to other ranges.
  */
 public final class Outages {
-    /** Longer than an election followed by the wait for an old lease. */
-    private static final long PATIENCE_NANOS = 4_000_000_000L;
-
     private static final long FORGET_NANOS = 2_000_000_000L;
     private static final int MAX_OUTAGES = 256;
 
@@ -30,8 +28,10 @@ public final class Outages {
 
     private final Map<Span, Outage> outages = new LinkedHashMap<>();
     private final Loop loop;
+    private final ClusterMap map;
 
-    Outages(Loop loop) {
+    Outages(Loop loop, ClusterMap map) {
+        this.map = map;
         this.loop = loop;
     }
 
@@ -48,7 +48,7 @@ public final class Outages {
             outages.put(span, outage);
         }
         outage.lastNanos = now;
-        return now - outage.sinceNanos >= PATIENCE_NANOS;
+        return now - outage.sinceNanos >= map.failover().stallNanos();
     }
 
     /**

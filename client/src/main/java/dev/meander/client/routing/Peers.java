@@ -21,16 +21,17 @@ public final class Peers {
     private static final long WATCH_NANOS = 250_000_000;
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
+    public final Stamps stamps;
+
     private final Loop loop;
     private final Calls calls;
     private final HedgeDelay hedgeDelay;
     private final Map<Long, Peer> byNode = new HashMap<>();
-    private long clockAheadMicros = Long.MIN_VALUE / 2;
-    private long lastStamp;
     private @Nullable Peer lastHeard;
 
     Peers(Loop loop, Calls calls, HedgeDelay hedgeDelay) {
         this.loop = loop;
+        this.stamps = new Stamps(loop);
         this.calls = calls;
         this.hedgeDelay = hedgeDelay;
     }
@@ -93,12 +94,6 @@ public final class Peers {
         }
     }
 
-    /** Rises with every call, and follows the servers' version clock. */
-    public long nextStamp() {
-        lastStamp = Math.max(lastStamp + 1, loop.nanos() / 1000 + clockAheadMicros);
-        return lastStamp;
-    }
-
     /** The expected delay past which a server is kept out of use. */
     long slowNanos() {
         return Math.max(MIN_SLOW_NANOS, 2 * hedgeDelay.nanos());
@@ -143,7 +138,7 @@ public final class Peers {
         peer.heardNanos = now;
         lastHeard = peer.relay == null ? peer : lastHeard;
         if (reply.getClock() != 0) {
-            clockAheadMicros = Math.max(clockAheadMicros, reply.getClock() - now / 1000);
+            stamps.heard(reply.getClock(), now);
         }
     }
 }

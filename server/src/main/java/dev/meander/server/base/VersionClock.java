@@ -5,8 +5,14 @@ import dev.meander.protocol.Loop;
 /**
  * Microseconds that never run backwards and catch up with any later reading from another server. Versions come from
  * it so that those of different homes stay close, which keeps floor refusals rare. Safety does not rest on it.
+ *
+ * <p>No client can move it. A write's stamp and its folded puts may take a version ahead of the clock, but only by
+ * {@link #MAX_LEAD_MICROS}, and the clock catches up with a version only to within that much.
  */
 public final class VersionClock {
+    /** Less than the shortest retention, so a version that has been forgotten is behind the clock. */
+    private static final long MAX_LEAD_MICROS = 800_000;
+
     private final Loop loop;
     private long offset;
 
@@ -19,7 +25,22 @@ public final class VersionClock {
         return offset + loop.nanos() / 1000;
     }
 
-    public void observe(long version) {
-        offset += Math.max(0, version - now());
+    /** Half of the lead is left for folded puts. */
+    public boolean admitsStamp(long stamp) {
+        return stamp <= now() + MAX_LEAD_MICROS / 2;
+    }
+
+    public boolean admitsVersion(long version) {
+        return version <= now() + MAX_LEAD_MICROS;
+    }
+
+    /** For a version that may have been given out just now. */
+    public void observeRecent(long version) {
+        observe(version - MAX_LEAD_MICROS);
+    }
+
+    /** For another server's reading, or a version that has been forgotten. */
+    public void observe(long micros) {
+        offset += Math.max(0, micros - now());
     }
 }

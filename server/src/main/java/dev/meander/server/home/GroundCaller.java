@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes the steps of this server's homes to ground ranges, and says whether a range can take another write. */
 final class GroundCaller {
-    static final long NO_MAJORITY_NANOS = 3_000_000_000L;
-
     /** Shorter than a range's own word holds, since a follower is slower than its leader to notice a lost majority. */
     private static final long ALL_WRITABLE_NANOS = 2_000_000_000L;
 
@@ -117,7 +115,8 @@ final class GroundCaller {
         GroundTarget target = target(probe.key);
         if (target != null) {
             target.add(probe);
-        } else if (services.loop().nanos() - probe.beganNanos < NO_MAJORITY_NANOS) {
+        } else if (services.loop().nanos() - probe.beganNanos
+                < services.map().failover().electionNanos()) {
             services.loop().schedule(UNROUTED_RETRY_NANOS, () -> route(probe));
         } else {
             probe.verdict.accept(Wire.failure(Failure.Code.UNAVAILABLE, "no range is known to own that ground"));

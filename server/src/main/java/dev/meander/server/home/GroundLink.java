@@ -19,7 +19,6 @@ import java.util.function.Consumer;
  * its reading they go in spaced bursts, which share their packets. While it is silent only pings go.
  */
 final class GroundLink implements Detour.Traveller {
-    private static final long STEP_TIMEOUT_NANOS = 5_000_000_000L;
     /** What a packet and a further call in it cost their receiver, in bytes of steps. */
     private static final int PACKET_BYTES = 2048;
 
@@ -177,7 +176,10 @@ final class GroundLink implements Detour.Traveller {
         LinkWindow.Sent call = window.sent(now, stepBytes + (sentInFlush ? CALL_BYTES : PACKET_BYTES), quick);
         sentInFlush = true;
         pingedNanos = quick ? now : pingedNanos;
-        detour.call(request, quick ? Detour.PING_TIMEOUT_NANOS : STEP_TIMEOUT_NANOS, reply -> replied(call, reply));
+        detour.call(
+                request,
+                quick ? Detour.PING_TIMEOUT_NANOS : services.map().failover().callNanos(),
+                reply -> replied(call, reply));
         return call;
     }
 

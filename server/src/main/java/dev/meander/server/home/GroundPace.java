@@ -9,8 +9,6 @@ final class GroundPace {
     static final long LATE_NANOS = 300_000_000;
 
     private static final long PROMPT_NANOS = 50_000_000;
-    /** Longer than an election and a lease, so that one failure refuses no write. */
-    private static final long STALLED_NANOS = 4_000_000_000L;
 
     private static final long SLOW_NANOS = 1_000_000_000L;
     /** After this long without a reply, other replicas are asked whether the leader has changed. */
@@ -45,8 +43,8 @@ final class GroundPace {
     }
 
     /** A failure makes one slow reply. A step that came after that reply and is slow too has met a standing queue. */
-    boolean isSwamped(long nowNanos) {
-        return nowNanos - (oldestNanos >= slowSinceNanos ? SLOW_NANOS : STALLED_NANOS) > oldestNanos;
+    boolean isSwamped(long nowNanos, long stallNanos) {
+        return nowNanos - (oldestNanos >= slowSinceNanos ? SLOW_NANOS : stallNanos) > oldestNanos;
     }
 
     /** Whether another call may join those in flight. A slow range gets about two at a time, which are larger. */

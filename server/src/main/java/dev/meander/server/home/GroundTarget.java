@@ -79,12 +79,13 @@ final class GroundTarget {
     /** Why no new write should wait for this range, or null. */
     @Nullable
     Failure refusal(long nowNanos) {
-        if (!pace.isLate(nowNanos) || (!pace.isSwamped(nowNanos) && caller.hasRoomForLate())) {
+        if (!pace.isLate(nowNanos)
+                || (!pace.isSwamped(nowNanos, services.map().failover().stallNanos()) && caller.hasRoomForLate())) {
             return null;
         }
         services.counters().count(WRITES_GROUND_BEHIND);
         // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
-        return nowNanos - answeredNanos < GroundCaller.NO_MAJORITY_NANOS
+        return nowNanos - answeredNanos < services.map().failover().electionNanos()
                 ? Wire.failure(Failure.Code.OVERLOADED, "range " + id() + " is behind with its writes")
                 : Wire.failure(
                         Failure.Code.UNAVAILABLE,
@@ -286,7 +287,12 @@ final class GroundTarget {
     }
 
     private void refuseOrRetry(Probe probe, long asked, Failure failure) {
-        Failure refusal = probe.failed(hint, asked, failure, services.loop().nanos());
+        Failure refusal = probe.failed(
+                hint,
+                asked,
+                failure,
+                services.loop().nanos() - probe.beganNanos
+                        > services.map().failover().electionNanos());
         if (refusal == null) {
             caller.route(probe);
         } else {

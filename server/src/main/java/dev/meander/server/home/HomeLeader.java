@@ -82,7 +82,8 @@ final class HomeLeader {
     void proceed() {
         if (!resumed && replica.applied() >= inheritedIndex) {
             resumed = true;
-            services.clock().observe(state.highestVersion());
+            services.clock().observeRecent(state.highestVersion());
+            services.clock().observe(state.forgotten());
             state.pending().forEach(pending -> {
                 services.counters().count(CHANGES_RESUMED);
                 Turn turn = new Turn(this, pending.name);

@@ -3,12 +3,14 @@ package dev.meander.server.home;
 import static dev.meander.server.home.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
 
+import dev.meander.protocol.Wire;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.server.range.Leadership;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.Place;
+import dev.meander.wire.Write;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +25,9 @@ final class HomeLog {
     private List<Turn> toRenumber = new ArrayList<>();
     private List<Turn> toLog = new ArrayList<>();
     private int toLogBytes;
+    /** About the highest version that the writes added so far will get. */
+    private long highestVersion;
+
     private long proposedNanos;
     private boolean flushDue;
 
@@ -32,6 +37,15 @@ final class HomeLog {
     }
 
     void add(Turn turn) {
+        Write write = turn.write();
+        long version = Math.max(
+                Math.max(highestVersion, home.state.highestVersion()) + write.getFolded() + 1,
+                Math.max(write.getStamp() + 1, home.services.clock().now()));
+        if (write.getFolded() > 0 && !home.services.clock().admitsVersion(version)) {
+            turn.refuseSoon(Wire.failure(Failure.Code.OVERLOADED, "a home takes a million puts a second at most"));
+            return;
+        }
+        highestVersion = version;
         toLog.add(turn);
         toLogBytes += turn.write().getSerializedSize();
         if (toLogBytes > MAX_BATCH_BYTES) {
@@ -102,7 +116,6 @@ final class HomeLog {
             home.end();
             return;
         }
-        home.services.clock().observe(home.state.highestVersion());
         int next = 0;
         for (Turn turn : again) {
             turn.drive(requireNonNull(decisions[next++].pending(), "a pending change has vanished"));

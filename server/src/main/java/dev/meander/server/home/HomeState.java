@@ -109,6 +109,10 @@ public final class HomeState implements RangeState {
         return counts.of(layer);
     }
 
+    long forgotten() {
+        return forgotten;
+    }
+
     long highestVersion() {
         return highestVersion;
     }

@@ -29,10 +29,10 @@ final class Probe {
 
     /**
      * Returns why the write must be refused, or null to ask again. One replica's word is not enough: it may be the one
-     * that is cut off, and a detour may yet reach the leader.
+     * that is cut off, and a detour may yet reach the leader. It is {@code overdue} once it has waited out an election.
      */
     @Nullable
-    Failure failed(RangeHint hint, long asked, Failure failure, long nowNanos) {
+    Failure failed(RangeHint hint, long asked, Failure failure, boolean overdue) {
         if (failure.getCode() == Failure.Code.UNAVAILABLE || failure.getCode() == Failure.Code.OVERLOADED) {
             refusal = failure.toBuilder().clearHints().build();
             leaderRefused |= asked == hint.getLeader();
@@ -41,7 +41,6 @@ final class Probe {
         if (++failures <= hint.getRange().getMembers().getVotersCount()) {
             return null;
         }
-        boolean overdue = nowNanos - beganNanos > GroundCaller.NO_MAJORITY_NANOS;
         if (refusal != null && (overdue || !disputed || leaderRefused)) {
             return refusal;
         }

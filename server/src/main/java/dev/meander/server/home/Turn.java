@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turn implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
-    /** Longer than an election and a lease together, which is the most that one failure costs a change. */
-    private static final long STUCK_NANOS = 4_500_000_000L;
 
     private final HomeLeader home;
     final ItemName name;
@@ -99,10 +97,14 @@ final class Turn implements GroundCaller.Sender {
             } else if (failure == null) {
                 then.run();
             } else {
-                // Not at once, or a long queue for this name would be refused by recursion.
-                home.replicas.beforeFlush(() -> refuse(failure));
+                refuseSoon(failure);
             }
         });
+    }
+
+    /** Not at once, or a long queue for this name would be refused by recursion. */
+    void refuseSoon(Failure failure) {
+        home.replicas.beforeFlush(() -> refuse(failure));
     }
 
     private void refuse(Failure failure) {
@@ -206,7 +208,8 @@ final class Turn implements GroundCaller.Sender {
     }
 
     void giveUpIfStuck(long nowNanos) {
-        if (pending != null && nowNanos - waitingNanos > STUCK_NANOS) {
+        if (pending != null
+                && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
             String cause = home.ground.describeOwner(stepKey()) + " has yet to take an earlier change of this item";
             answer(failed(Wire.failure(Failure.Code.IN_DOUBT, cause)));
             answerQueued(failed(Wire.failure(Failure.Code.UNAVAILABLE, cause)));

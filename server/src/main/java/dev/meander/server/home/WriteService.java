@@ -7,6 +7,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -21,7 +22,6 @@ import dev.meander.wire.Write;
 import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,12 +36,6 @@ public final class WriteService {
     private static final long MAX_PENDING_BYTES = 64 << 20;
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 4096;
-    // Stamps and folded puts move the version clock, so they could use up the versions. Up to the year 2200 a stamp
-    // may be any way ahead, since this server's own clock may be the wrong one.
-    private static final long LAST_FREE_STAMP_MICROS =
-            Instant.parse("2200-01-01T00:00:00Z").toEpochMilli() * 1000;
-    private static final long MAX_STAMP_LEAD_MICROS = 60_000_000;
-    private static final int MAX_FOLDED = 1 << 24;
 
     private final Services services;
     private final Replicas replicas;
@@ -155,13 +149,15 @@ public final class WriteService {
         if (write.getValue().size() > ItemName.MAX_VALUE_BYTES || write.getSerializedSize() > MAX_WRITE_BYTES) {
             return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");
         }
-        if (write.getClient() == 0
-                || (write.getStamp() > LAST_FREE_STAMP_MICROS
-                        && write.getStamp() > services.clock().now() + MAX_STAMP_LEAD_MICROS)) {
-            return Wire.failure(Failure.Code.INVALID, "a write needs a client id, and a stamp near the server's clock");
+        if (write.getClient() == 0) {
+            return Wire.failure(Failure.Code.INVALID, "a write needs a client id");
         }
-        if (Integer.toUnsignedLong(write.getFolded()) > MAX_FOLDED) {
-            return Wire.failure(Failure.Code.INVALID, "a write stands for at most " + MAX_FOLDED + " earlier puts");
+        if (!services.clock().admitsStamp(write.getStamp())) {
+            return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
+        }
+        if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {
+            return Wire.failure(
+                    Failure.Code.INVALID, "a write stands for at most " + RequestLimits.MAX_FOLDED + " earlier puts");
         }
         try {
             Geo.checkPosition(write.getLat(), write.getLon());

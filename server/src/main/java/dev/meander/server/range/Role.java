@@ -15,8 +15,6 @@ import org.slf4j.LoggerFactory;
 /** Follows who leads a range: begins and ends this replica's leadership, tells the map, and notices a lost majority. */
 final class Role {
     private static final Logger LOG = LoggerFactory.getLogger(Role.class);
-    /** Longer than any election that a majority would need. */
-    private static final long NO_MAJORITY_NANOS = 3_000_000_000L;
 
     private final Replica replica;
     private final Raft raft;
@@ -41,7 +39,9 @@ final class Role {
     }
 
     boolean lacksMajority(long nowNanos) {
-        return raft.leader() == 0 && nowNanos - leaderSeenNanos > NO_MAJORITY_NANOS;
+        return raft.leader() == 0
+                && nowNanos - leaderSeenNanos
+                        > replica.services().map().failover().electionNanos();
     }
 
     void tick(long nowNanos) {

@@ -13,20 +13,20 @@ class GroundPaceTest {
     void oneFailureRefusesNothing() {
         pace.waiting(0);
         assertThat(pace.isLate(2300 * MS)).isTrue();
-        assertThat(pace.isSwamped(2300 * MS)).isFalse();
+        assertThat(pace.isSwamped(2300 * MS, 4000 * MS)).isFalse();
         pace.answered(0, 2300 * MS);
         pace.waiting(100 * MS);
-        assertThat(pace.isSwamped(2400 * MS)).isFalse();
-        assertThat(pace.isSwamped(4200 * MS)).isTrue();
+        assertThat(pace.isSwamped(2400 * MS, 4000 * MS)).isFalse();
+        assertThat(pace.isSwamped(4200 * MS, 4000 * MS)).isTrue();
     }
 
     @Test
     void aStandingQueueShortensThePatienceUntilAReplyIsQuick() {
         pace.answered(0, 1500 * MS);
         pace.waiting(1600 * MS);
-        assertThat(pace.isSwamped(2700 * MS)).isTrue();
+        assertThat(pace.isSwamped(2700 * MS, 4000 * MS)).isTrue();
         pace.answered(2690 * MS, 2700 * MS);
-        assertThat(pace.isSwamped(2700 * MS)).isFalse();
+        assertThat(pace.isSwamped(2700 * MS, 4000 * MS)).isFalse();
     }
 
     @Test

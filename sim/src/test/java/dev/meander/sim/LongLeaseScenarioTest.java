@@ -1,0 +1,48 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.Stage.key;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Outcome;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One failure delays writes and refuses none, however long the settings make leases and elections. */
+class LongLeaseScenarioTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+
+    @ParameterizedTest
+    @CsvSource({"6000,10,false", "6000,10,true", "20000,10,false", "20000,10,true", "2000,60,true", "2000,60,false"})
+    void aServersDeathRefusesNoWrite(String leaseMs, String electionTicks, boolean killLeader) {
+        Stage stage = new Stage(1, 3, Map.of("lease.ms", leaseMs, "raft.election-ticks", electionTicks));
+        SimClient writer = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(40)));
+        assertThat(writer.writeNow(Edit.put(bike(0), PLACE)).error()).isNull();
+        Machine leader = stage.leader(key(bike(0), PLACE));
+        Machine victim = stage.cluster.running().stream()
+                .filter(machine -> machine.equals(leader) == killLeader)
+                .findFirst()
+                .orElseThrow();
+        victim.stop(true);
+
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 0; i < 250; i++) {
+            writer.write(List.of(Edit.put(bike(i), PLACE)), outcomes::addAll);
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.world.runFor(20 * SECONDS);
+        assertThat(outcomes).hasSize(250).extracting(Outcome::error).containsOnlyNulls();
+        victim.start();
+        stage.finish();
+    }
+}
