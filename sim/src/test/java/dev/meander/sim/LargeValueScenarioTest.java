@@ -16,8 +16,11 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -94,6 +97,52 @@ class LargeValueScenarioTest {
 
         assertThat(sent.get()).as("bytes sent once the windows are full").isLessThan(VALUE_BYTES);
         slow.drive.readNanos = 0;
+        stage.finish();
+    }
+
+    @Test
+    void valuesThatWaitForTheirGroundAreNotWrittenAtEveryCheckpoint() {
+        Stage stage = new Stage(1, 7, Map.of());
+        Key home = bike(0).stored().homeKey();
+        List<Machine> ground = stage.cluster.holders(stage.cluster.rangeOf(key(bike(0), PLACE)));
+        List<Machine> homes = stage.cluster.running().stream()
+                .filter(machine -> !ground.contains(machine))
+                .limit(3)
+                .toList();
+        stage.place(home, homes);
+        Span span = Wire.span(stage.cluster.rangeOf(home));
+        List<Name> names = IntStream.range(1, 10_000)
+                .mapToObj(Stage::bike)
+                .filter(name -> span.contains(name.stored().homeKey()))
+                .limit(2)
+                .toList();
+        stage.put(bike(0), PLACE);
+        List<Runnable> thaws = ground.stream().map(Machine::pause).toList();
+        stage.client.write(List.of(large(names.get(0))), outcomes -> {});
+        stage.world.runFor(SECONDS / 4);
+
+        // Deleting what does not exist needs no ground, and changes the home.
+        Set<byte[]> written = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (int i = 0; i < 100; i++) {
+            assertThat(stage.client
+                            .writeNow(new Edit(names.get(1), null, 0, Change.Condition.NONE))
+                            .error())
+                    .isNull();
+            stage.world.runFor(SECONDS / 10);
+            written.addAll(homes.getFirst().drive.image.records().values());
+        }
+        assertThat(written.stream().mapToLong(record -> record.length).sum())
+                .isBetween(1L * VALUE_BYTES, 4L * VALUE_BYTES);
+
+        homes.forEach(machine -> machine.stop(true));
+        homes.forEach(Machine::start);
+        thaws.forEach(Runnable::run);
+        stage.world.runFor(15 * SECONDS);
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(PLACE, 1)))
+                        .hits())
+                .hasSize(2);
+        assertThat(homes.getFirst().drive.image.records().values()).allMatch(record -> record.length < VALUE_BYTES);
         stage.finish();
     }
 

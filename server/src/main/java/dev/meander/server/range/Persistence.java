@@ -36,6 +36,7 @@ public final class Persistence {
     private final Services services;
     private final Disk disk;
     private final List<Replica> changed = new ArrayList<>();
+    private final PendingRecords pending = new PendingRecords();
     private Changes changes = new Changes();
     private List<Runnable> onDurable = new ArrayList<>();
     private LogBatch.Builder batch = LogBatch.newBuilder();
@@ -97,6 +98,7 @@ public final class Persistence {
 
     void removed(Replica replica) {
         changes.deleteRecord(replica.id());
+        pending.removed(replica.id(), changes);
         changes.putRecord(-replica.id(), Longs.toByteArray(replica.self()));
     }
 
@@ -150,7 +152,9 @@ public final class Persistence {
             if (replica.standing != Replica.Standing.REMOVED) {
                 RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
-                changes.putRecord(replica.id(), replica.record().toByteArray());
+                changes.putRecord(
+                        replica.id(),
+                        pending.withoutOld(replica.record(), changes).toByteArray());
                 callbacks.add(() -> saved(replica, range));
             }
         }

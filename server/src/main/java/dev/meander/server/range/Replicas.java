@@ -85,6 +85,8 @@ public final class Replicas {
             // The next checkpoint retires the log that this record was replayed from.
             persistence.changed(replica);
         }
+        // That checkpoint also writes their pending changes into their own records again.
+        saved.pendingRecords().forEach(persistence.changes()::deleteRecord);
         witness.begin();
     }
 

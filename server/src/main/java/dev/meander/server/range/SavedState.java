@@ -7,6 +7,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Protos;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
@@ -23,8 +24,14 @@ import java.util.random.RandomGenerator;
  * and the mark that a removed one leaves has that id negated.
  *
  * @param removed the last replica id of each range that has left this server
+ * @param pendingRecords the ids of the {@link PendingRecords} whose changes {@code replicas} now hold
  */
-public record SavedState(NodeRecord node, MapReply servers, List<ReplicaRecord> replicas, Map<Long, Long> removed) {
+public record SavedState(
+        NodeRecord node,
+        MapReply servers,
+        List<ReplicaRecord> replicas,
+        Map<Long, Long> removed,
+        List<Long> pendingRecords) {
     static final int FORMAT = 1;
     static final long NODE_RECORD = 1;
     static final long SERVERS_RECORD = 2;
@@ -46,6 +53,8 @@ public record SavedState(NodeRecord node, MapReply servers, List<ReplicaRecord> 
         MapReply servers = MapReply.getDefaultInstance();
         List<ReplicaRecord> replicas = new ArrayList<>();
         Map<Long, Long> removed = new HashMap<>();
+        Map<Long, List<Change>> pending = PendingRecords.read(recovered.records());
+        List<Long> pendingRecords = new ArrayList<>();
         for (Map.Entry<Long, byte[]> entry : recovered.records().entrySet()) {
             long id = entry.getKey();
             if (id == NODE_RECORD) {
@@ -57,14 +66,19 @@ public record SavedState(NodeRecord node, MapReply servers, List<ReplicaRecord> 
                         FORMAT);
             } else if (id == SERVERS_RECORD) {
                 servers = Protos.parse(MapReply.parser(), entry.getValue());
+            } else if (PendingRecords.owns(id)) {
+                pendingRecords.add(id);
             } else if (id < 0) {
                 removed.put(-id, Longs.fromByteArray(entry.getValue()));
             } else {
                 ReplicaRecord record = Protos.parse(ReplicaRecord.parser(), entry.getValue());
                 RaftState raft = Raft.replay(record.getRaft(), logged.getOrDefault(id, List.of()));
-                replicas.add(record.toBuilder().setRaft(raft).build());
+                replicas.add(record.toBuilder()
+                        .setRaft(raft)
+                        .setMeta(record.getMeta().toBuilder().addAllPending(pending.getOrDefault(id, List.of())))
+                        .build());
             }
         }
-        return new SavedState(node, servers, replicas, removed);
+        return new SavedState(node, servers, replicas, removed, pendingRecords);
     }
 }
