@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** Passes on the first copy of each name as it comes. */
 abstract class DistinctRows implements Results {
     private final Area area;
-    private final RandomGenerator random;
+    /** Drawn whether or not they are needed, so that a simulation does not depend on {@link IdHash}. */
+    private final long key0;
+
+    private final long key1;
     private @Nullable SeenNames seen;
 
     DistinctRows(Area area, RandomGenerator random) {
         this.area = area;
-        this.random = random;
+        this.key0 = random.nextLong();
+        this.key1 = random.nextLong();
     }
 
     abstract void deliver(List<Chunk> chunks);
@@ -29,7 +33,7 @@ abstract class DistinctRows implements Results {
             return;
         }
         if (seen == null) {
-            seen = new SeenNames(random.nextLong(), Chunk.count(chunks));
+            seen = new SeenNames(key0, key1, Chunk.count(chunks));
         }
         List<Chunk> fresh = new ArrayList<>(chunks.size());
         for (Chunk chunk : chunks) {
@@ -49,17 +53,17 @@ abstract class DistinctRows implements Results {
     }
 
     /** Repeats are rare, and ruling them out takes a third of the time of remembering names. May wrongly say no. */
-    private boolean areDistinct(List<Chunk> chunks) {
-        IdHash hasher = new IdHash(random.nextLong());
+    private static boolean areDistinct(List<Chunk> chunks) {
         int[] prints = new int[4 * Integer.highestOneBit(1 + Chunk.count(chunks) * 3 / 2)];
         byte[] ids = {};
         for (Chunk chunk : chunks) {
-            int layer = chunk.layer.hashCode();
+            byte[] layerBytes = chunk.layerBytes();
+            long layer = IdHash.of(layerBytes, 0, layerBytes.length);
             ids = chunk.ids(ids);
             int at = 0;
             for (int row = 0; row < chunk.count; row++) {
                 int end = at + chunk.idBytes(row);
-                long hash = hasher.of(ids, at, end) + 2L * layer;
+                long hash = IdHash.of(ids, at, end) + 2 * layer;
                 int print = (int) hash | 1;
                 int slot = (int) (hash >>> 32) & (prints.length - 1);
                 for (; prints[slot] != 0; slot = (slot + 1) & (prints.length - 1)) {

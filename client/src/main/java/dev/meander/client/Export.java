@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
@@ -32,6 +33,9 @@ final class Export {
     private final ArrayDeque<ItemName> moved = new ArrayDeque<>();
 
     private Key from = Key.FIRST_HOME;
+    /** The last name listed, if a page has ended among the names of the key {@link #from}. */
+    private ByteString after = ByteString.EMPTY;
+
     private boolean locating;
     private int gets;
 
@@ -71,19 +75,24 @@ final class Export {
         } else if (fetches.size() < MAX_FETCHES && pages.room() > 0) {
             locating = true;
             scope.renew();
-            LocateRequest request =
-                    LocateRequest.newBuilder().setFrom(Wire.of(from)).build();
+            LocateRequest request = LocateRequest.newBuilder()
+                    .setFrom(Wire.of(from))
+                    .setAfter(after)
+                    .build();
             new Locate(scope, from, request, this::located).resume();
         }
     }
 
     private void located(LocateReply reply) {
         Key next = Wire.key(reply.getNext());
-        if (!from.isBefore(next)) {
+        if (next.isBefore(from)
+                || (next.equals(from)
+                        && (reply.getAfter().isEmpty() || reply.getAfter().equals(after)))) {
             scope.fail(MeanderException.onLoop(ErrorCode.UNAVAILABLE, "a home's page does not say where it ends"));
             return;
         }
         from = next;
+        after = reply.getAfter();
         scope.renew();
         Set<ItemName> arriving = new HashSet<>();
         List<Item> items = new ArrayList<>();

@@ -3,6 +3,7 @@ package dev.meander.client;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -124,7 +125,7 @@ final class NearestRows implements Results {
             for (Row row : rows) {
                 last = Key.max(last, row.key());
             }
-            end = last.hash() == Long.MAX_VALUE ? new Key(last.cell() + 1, 0) : new Key(last.cell(), last.hash() + 1);
+            end = Wire.keyAfter(last);
         }
     }
 }

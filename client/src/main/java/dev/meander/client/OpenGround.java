@@ -7,9 +7,13 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Place;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The keys that a query has yet to get an answer for. It succeeds only when none is left. */
 final class OpenGround {
@@ -20,6 +24,8 @@ final class OpenGround {
     record Division(List<Piece> pieces, boolean unmapped, boolean whole) {}
 
     private final SpanSet open;
+    /** The keys that have been read only up to some name, because more names share them than fit a page. */
+    private List<Place> begun = List.of();
 
     OpenGround(Area area) {
         open = new SpanSet(area.covering());
@@ -44,6 +50,34 @@ final class OpenGround {
 
     void close(Span span) {
         open.remove(span);
+    }
+
+    /** Whether a reply that reads a key up to this name has rows that are still wanted. */
+    boolean gainsFrom(Place readUpTo) {
+        Span key = Wire.keySpan(readUpTo);
+        ItemName last = ItemName.of(readUpTo.getName());
+        return open.overlaps(key)
+                && begun.stream()
+                        .noneMatch(place -> Wire.keySpan(place).equals(key)
+                                && ItemName.of(place.getName()).compareTo(last) >= 0);
+    }
+
+    void readUpTo(Place place) {
+        if (gainsFrom(place)) {
+            Span key = Wire.keySpan(place);
+            begun = Stream.concat(
+                            begun().stream().filter(old -> !Wire.keySpan(old).equals(key)), Stream.of(place))
+                    .toList();
+        }
+    }
+
+    /** How far each open key has been read, if at all. */
+    List<Place> begun() {
+        return begun.isEmpty()
+                ? begun
+                : begun.stream()
+                        .filter(place -> open.overlaps(Wire.keySpan(place)))
+                        .toList();
     }
 
     /** Closes all that lies outside the area's covering, or at or past {@code end}. */

@@ -173,6 +173,7 @@ class Query extends GroundRead<Piece> {
         asked = true;
         QueryRequest.Builder request =
                 request().setWindowMicros(window.microsToAsk(sole)).setLaterPage(paging);
+        ground.begun().forEach(request::addReadUpTo);
         if (sole) {
             request.setPageBytes(IntMath.saturatedMultiply(request.getPageBytes(), PAGES_IN_SOLE_REPLY));
         }
@@ -208,7 +209,7 @@ class Query extends GroundRead<Piece> {
         QueryReply reply = message.getQueryReply();
         ask.peer.reportLoad(reply.getLoad());
         List<Span> answered = new ArrayList<>(reply.getAnsweredCount());
-        boolean useful = false;
+        boolean useful = reply.hasReadUpTo() && ground.gainsFrom(reply.getReadUpTo());
         for (WireSpan wire : reply.getAnsweredList()) {
             Span span = Wire.span(wire);
             answered.add(span);
@@ -258,6 +259,9 @@ class Query extends GroundRead<Piece> {
             narrowedTo = results.area();
             ground.reopen(narrowedTo);
             return false;
+        }
+        if (reply.hasReadUpTo()) {
+            ground.readUpTo(reply.getReadUpTo());
         }
         progressed(paging || reply.getPageFull());
         if (reply.getNotesCount() > 0 && !(first && ground.isEmpty())) {

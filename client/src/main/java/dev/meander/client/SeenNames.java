@@ -1,15 +1,17 @@
 package dev.meander.client;
 
-import dev.meander.protocol.IdHash;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Packs;
+import dev.meander.protocol.SipHash;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The names that a query has delivered, in about 13 bytes each. It keeps 77 bits of two hashes under random seeds, so
- * the chance that an answer of five million items mistakes any name for another is below one in ten billion.
+ * The names that a query has delivered, in about 24 bytes each. It keeps each name's 128-bit {@link SipHash}, under a
+ * key that is drawn for this query and never leaves the process.
  */
 final class SeenNames {
     /** Growing one segment at a time keeps each pause, and the memory held twice, small. */
@@ -18,15 +20,12 @@ final class SeenNames {
     /** Below this a segment grows fourfold: its bytes do not matter yet, and its time does. */
     private static final int SMALL_BUCKETS = 1024;
 
-    private static final long ODD = 0x9E3779B97F4A7C15L;
-
-    private record Hashes(IdHash print, IdHash extra) {}
-
-    private final long seed;
+    private final long key0;
+    private final long key1;
     private final Segment[] segments = new Segment[SEGMENTS];
-    private final Map<String, Hashes> byLayer = new HashMap<>();
+    private final Map<String, SipHash> byLayer = new HashMap<>();
     private final long[] rowPrints = new long[Packs.MAX_ROWS];
-    private final int[] rowExtras = new int[Packs.MAX_ROWS];
+    private final long[] rowExtras = new long[Packs.MAX_ROWS];
     private byte[] ids = {};
 
     /** Never read: it only keeps the compiler from dropping the loads that warm the cache. */
@@ -34,8 +33,9 @@ final class SeenNames {
     private long touched;
 
     /** Starts with room for over three times the first names, since growing costs as much as adding. */
-    SeenNames(long seed, int first) {
-        this.seed = seed;
+    SeenNames(long key0, long key1, int first) {
+        this.key0 = key0;
+        this.key1 = key1;
         for (int i = 0; i < SEGMENTS; i++) {
             segments[i] = new Segment(1 + first / (2 * SEGMENTS), SMALL_BUCKETS + i * SMALL_BUCKETS / (2 * SEGMENTS));
         }
@@ -44,13 +44,13 @@ final class SeenNames {
     /** Adds every name of the chunk, and gives the positions of the rows whose names were there already. */
     BitSet addAll(Chunk chunk) {
         BitSet repeats = new BitSet(0);
-        Hashes hashes = hashesOf(chunk.layer);
+        SipHash hash = hashOf(chunk.layer);
         ids = chunk.ids(ids);
         int at = 0;
         for (int row = 0; row < chunk.count; row++) {
             int end = at + chunk.idBytes(row);
-            rowPrints[row] = hashes.print.of(ids, at, end);
-            rowExtras[row] = (int) hashes.extra.of(ids, at, end);
+            rowPrints[row] = hash.first(ids, at, end);
+            rowExtras[row] = hash.second();
             at = end;
         }
         // With no branch between them, the rows' cache misses overlap instead of coming one after another.
@@ -60,7 +60,7 @@ final class SeenNames {
         }
         touched += sum;
         for (int row = 0; row < chunk.count; row++) {
-            if (!segment(rowExtras[row]).add(rowPrints[row], tag(rowExtras[row]))) {
+            if (!segment(rowExtras[row]).add(rowPrints[row], rowExtras[row])) {
                 repeats.set(row);
             }
         }
@@ -68,32 +68,34 @@ final class SeenNames {
     }
 
     boolean contains(ItemName name) {
-        Hashes hashes = hashesOf(name.layer());
-        long print = hashes.print.of(name.bytes(), name.idOffset(), name.bytes().length);
-        int extra = (int) hashes.extra.of(name.bytes(), name.idOffset(), name.bytes().length);
-        return segment(extra).contains(print, tag(extra));
+        SipHash hash = hashOf(name.layer());
+        long print = hash.first(name.bytes(), name.idOffset(), name.bytes().length);
+        return segment(hash.second()).contains(print, hash.second());
     }
 
     long bytes() {
         long slots = 0;
         for (Segment segment : segments) {
-            slots += segment.prints.length;
+            slots += (long) Segment.SLOTS * segment.tags.length;
         }
-        return slots * (Long.BYTES + 1);
+        return slots * (2 * Long.BYTES + 1);
     }
 
-    private Segment segment(int extra) {
-        return segments[extra >>> 27];
+    private Segment segment(long extra) {
+        return segments[(int) (extra >>> 59)];
     }
 
-    /** Keeps the same id in two layers apart. */
-    private Hashes hashesOf(String layer) {
-        long own = seed + 2L * byLayer.size() * ODD;
-        return byLayer.computeIfAbsent(layer, key -> new Hashes(new IdHash(own), new IdHash(own + ODD)));
+    /** Each layer has a key of its own, which keeps the same id in two layers apart. */
+    private SipHash hashOf(String layer) {
+        return byLayer.computeIfAbsent(layer, absent -> {
+            SipHash keys = new SipHash(key0, key1);
+            byte[] bytes = layer.getBytes(UTF_8);
+            return new SipHash(keys.first(bytes, 0, bytes.length), keys.second());
+        });
     }
 
-    private static int tag(int extra) {
-        return Math.max(1, extra & 0xFF);
+    private static int tag(long extra) {
+        return Math.max(1, (int) extra & 0xFF);
     }
 
     /**
@@ -110,25 +112,27 @@ final class SeenNames {
         final int largeBuckets;
 
         long[] tags;
+        /** For each slot, the two halves of its hash: the print, which chooses the bucket, and the extra. */
         long[] prints;
+
         int room;
 
         Segment(int buckets, int largeBuckets) {
             this.largeBuckets = largeBuckets;
             tags = new long[buckets];
-            prints = new long[buckets * SLOTS];
-            room = (int) (MAX_LOAD * prints.length);
+            prints = new long[2 * buckets * SLOTS];
+            room = (int) (MAX_LOAD * buckets * SLOTS);
         }
 
-        boolean add(long print, int tag) {
+        boolean add(long print, long extra) {
             int bucket = home(print);
             long word = tags[bucket];
-            if ((matches(word, tag) | word >>> 56) == 0) {
-                fill(bucket, word, print, tag);
-            } else if (contains(print, tag)) {
+            if ((matches(word, tag(extra)) | word >>> 56) == 0) {
+                fill(bucket, word, print, extra);
+            } else if (contains(print, extra)) {
                 return false;
             } else {
-                put(print, tag);
+                put(print, extra);
             }
             if (room == 0) {
                 grow();
@@ -136,12 +140,12 @@ final class SeenNames {
             return true;
         }
 
-        boolean contains(long print, int tag) {
+        boolean contains(long print, long extra) {
             for (int bucket = home(print); ; bucket = after(bucket)) {
                 long word = tags[bucket];
-                for (long marks = matches(word, tag); marks != 0; marks &= marks - 1) {
-                    int slot = Long.numberOfTrailingZeros(marks) / 8;
-                    if (prints[bucket * SLOTS + slot] == print && tagAt(word, slot) == tag) {
+                for (long marks = matches(word, tag(extra)); marks != 0; marks &= marks - 1) {
+                    int at = 2 * (bucket * SLOTS + Long.numberOfTrailingZeros(marks) / 8);
+                    if (prints[at] == print && prints[at + 1] == extra) {
                         return true;
                     }
                 }
@@ -156,18 +160,19 @@ final class SeenNames {
             return tags[home(print)];
         }
 
-        private void put(long print, int tag) {
+        private void put(long print, long extra) {
             int bucket = home(print);
             while (used(tags[bucket]) == SLOTS) {
                 bucket = after(bucket);
             }
-            fill(bucket, tags[bucket], print, tag);
+            fill(bucket, tags[bucket], print, extra);
         }
 
-        private void fill(int bucket, long word, long print, int tag) {
+        private void fill(int bucket, long word, long print, long extra) {
             int slot = used(word);
-            tags[bucket] = word | (long) tag << (8 * slot);
-            prints[bucket * SLOTS + slot] = print;
+            tags[bucket] = word | (long) tag(extra) << (8 * slot);
+            prints[2 * (bucket * SLOTS + slot)] = print;
+            prints[2 * (bucket * SLOTS + slot) + 1] = extra;
             room--;
         }
 
@@ -177,7 +182,8 @@ final class SeenNames {
             Segment grown = new Segment(buckets, largeBuckets);
             for (int bucket = 0; bucket < tags.length; bucket++) {
                 for (int slot = 0; slot < used(tags[bucket]); slot++) {
-                    grown.put(prints[bucket * SLOTS + slot], tagAt(tags[bucket], slot));
+                    int at = 2 * (bucket * SLOTS + slot);
+                    grown.put(prints[at], prints[at + 1]);
                 }
             }
             tags = grown.tags;
@@ -201,10 +207,6 @@ final class SeenNames {
 
         private static int used(long word) {
             return SLOTS - Long.numberOfLeadingZeros(word) / 8;
-        }
-
-        private static int tagAt(long word, int slot) {
-            return (int) (word >>> (8 * slot)) & 0xFF;
         }
     }
 }

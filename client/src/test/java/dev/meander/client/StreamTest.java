@@ -98,13 +98,13 @@ class StreamTest {
     }
 
     @Test
-    void seenNamesAreExactAndTakeUnderSixteenBytesEach() {
-        SeenNames seen = new SeenNames(1, 10);
+    void seenNamesAreExactAndTakeUnderThirtyBytesEach() {
+        SeenNames seen = new SeenNames(1, 2, 10);
         int half = 400_000;
 
         assertThat(repeats(seen, FakeStore.numbered("a", 0, half))).isEmpty();
         assertThat(repeats(seen, FakeStore.numbered("b", 0, half))).isEmpty();
-        assertThat(seen.bytes()).isLessThan(16L * 2 * half);
+        assertThat(seen.bytes()).isLessThan(30L * 2 * half);
         assertThat(repeats(seen, FakeStore.numbered("b", half - 1000, 3000)))
                 .containsExactlyElementsOf(IntStream.range(0, 1000).boxed().toList());
         assertThat(seen.contains(FakeStore.name("b", "checkin-" + half))).isTrue();

@@ -17,7 +17,6 @@ final class Block extends Columns {
     static final int MAX_BYTES = 16 << 10;
 
     private static final int OBJECT_BYTES = 40;
-    private static final IdHash ID_HASH = new IdHash(0);
 
     /** The rows that are on exactly the position of the row before. */
     long repeats;
@@ -35,7 +34,7 @@ final class Block extends Columns {
 
     /** Cheaper than the key's hash, for finding repeats. The scratch must have room for any id. */
     long idHash(int row, byte[] scratch) {
-        return ID_HASH.of(scratch, 0, copyId(row, scratch, 0));
+        return IdHash.of(scratch, 0, copyId(row, scratch, 0));
     }
 
     /** The first row after this one that is on another position. */
@@ -44,8 +43,18 @@ final class Block extends Columns {
     }
 
     boolean hasSameId(int row, Block other, int otherRow) {
-        byte[] id = new byte[other.idBytes(otherRow)];
-        return compareId(row, id, 0, other.copyId(otherRow, id, 0)) == 0;
+        return compareId(row, other, otherRow) == 0;
+    }
+
+    int compareId(int row, Block other, int otherRow) {
+        byte[] id = other.id(otherRow);
+        return compareId(row, id, 0, id.length);
+    }
+
+    byte[] id(int row) {
+        byte[] id = new byte[idBytes(row)];
+        copyId(row, id, 0);
+        return id;
     }
 
     boolean hasRoom(byte[] row) {

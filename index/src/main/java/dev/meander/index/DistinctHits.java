@@ -23,7 +23,7 @@ final class DistinctHits {
     }
 
     void add(Layer layer, Block block, int row) {
-        long hash = block.idHash(row, scratch) + layer.name.hashCode();
+        long hash = block.idHash(row, scratch) + layer.idHashOffset;
         int slot = (int) hash & (table.length - 1);
         for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
             int hit = (int) table[slot] / Block.MAX_ROWS - 1;

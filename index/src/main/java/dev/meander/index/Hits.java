@@ -126,7 +126,7 @@ final class Hits {
         return block.packBytes(chosen, withValues);
     }
 
-    private void choose(int hit, long chosen) {
+    void choose(int hit, long chosen) {
         bytes += bytes(blocks[hit], chosen) - bytes(blocks[hit], rows[hit]);
         rows[hit] = chosen;
     }

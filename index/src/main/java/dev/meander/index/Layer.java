@@ -1,20 +1,28 @@
 package dev.meander.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.meander.geo.Key;
+import dev.meander.protocol.IdHash;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one layer in one range. */
 final class Layer {
     /** This object, its name, its hasher and its entry in the range's map. */
-    private static final int OBJECT_BYTES = 160;
+    private static final int OBJECT_BYTES = 168;
 
     final String name;
+    /** Tells the same id in two layers apart, in a table of {@link IdHash}es. */
+    final long idHashOffset;
+
     Branch root = new Branch(1);
 
     private final NameHash hasher;
 
     Layer(String name, NameHash hasher) {
         this.name = name;
+        byte[] bytes = name.getBytes(UTF_8);
+        this.idHashOffset = 2 * IdHash.of(bytes, 0, bytes.length);
         this.hasher = hasher;
     }
 

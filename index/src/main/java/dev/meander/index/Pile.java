@@ -1,5 +1,9 @@
 package dev.meander.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
 /**
  * Consecutive entries of a node whose rows are all on one position, often just one row. It stands for its first
  * entry, so a pile of any size takes one place in a queue and is read only as far as it is needed.
@@ -46,14 +50,27 @@ final class Pile implements Comparable<Pile> {
         return new Pile(source, child, from, to, straddles, distance);
     }
 
-    /** By distance, then key: the order of the answer. */
+    /** By distance, then key, then layer and id: the order of the answer. */
     @Override
     public int compareTo(Pile other) {
         if (distance != other.distance) {
             return distance < other.distance ? -1 : 1;
         }
         int order = Long.compare(node.cell(at), other.node.cell(other.at));
-        return order != 0 ? order : Long.compare(hash(), other.hash());
+        if (order == 0) {
+            order = Long.compare(hash(), other.hash());
+        }
+        return order != 0 ? order : compareOnOneKey(other);
+    }
+
+    /** Branches come first, since any of their rows may have the earliest name. */
+    private int compareOnOneKey(Pile other) {
+        if (!(node instanceof Block block && other.node instanceof Block otherBlock)) {
+            return Boolean.compare(node instanceof Block, other.node instanceof Block);
+        }
+        int order = Arrays.compareUnsigned(
+                source.layer().name.getBytes(UTF_8), other.source.layer().name.getBytes(UTF_8));
+        return order != 0 ? order : block.compareId(at, otherBlock, other.at);
     }
 
     private long hash() {

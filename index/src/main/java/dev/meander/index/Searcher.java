@@ -37,6 +37,9 @@ public final class Searcher {
         if (limit == 0) {
             AreaSearch search = new AreaSearch(area, layers, pageBytes(request), hits, answered);
             reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
+            if (hits.bytes() > pageBytes(request)) {
+                SharedKey.cut(hits, request, pageBytes(request), answered, reply);
+            }
         } else {
             Circle circle = nearestCircle(request, area);
             radius = new NearestSearch(circle, layers, limit, tournament, hits, answered).run(new Survey(ground));

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A layer and an id, as they are sent and stored: the layer's length in one byte, the layer, the id. */
-public final class ItemName {
+public final class ItemName implements Comparable<ItemName> {
     public static final int MAX_LAYER_BYTES = 128;
     public static final int MAX_ID_BYTES = 512;
     public static final int MAX_VALUE_BYTES = 1 << 20;
@@ -90,6 +90,12 @@ public final class ItemName {
 
     public Key groundKey(long cell) {
         return new Key(cell, hash);
+    }
+
+    /** By {@link #bytes}. It also keeps a hash map quick when many names share their hash. */
+    @Override
+    public int compareTo(ItemName other) {
+        return Arrays.compareUnsigned(bytes, other.bytes);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.WireKey;
 import dev.meander.wire.WireSpan;
@@ -30,6 +31,16 @@ public final class Wire {
 
     public static Span span(RangeDescriptor range) {
         return span(range.getSpan());
+    }
+
+    /** The span that holds only this place's key. */
+    public static Span keySpan(Place place) {
+        Key key = ItemName.of(place.getName()).groundKey(place.getCell());
+        return new Span(key, keyAfter(key));
+    }
+
+    public static Key keyAfter(Key key) {
+        return key.hash() == Long.MAX_VALUE ? new Key(key.cell() + 1, 0) : new Key(key.cell(), key.hash() + 1);
     }
 
     public static WireSpan of(Span span) {

@@ -1,6 +1,9 @@
 package dev.meander.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.meander.client.Write;
+import dev.meander.protocol.IdHash;
 
 /**
  * What a loader keeps of a row. A row has left the cache by the time that it is sent, so all is in one object.
@@ -8,10 +11,13 @@ import dev.meander.client.Write;
  * @param nameHash the same for all rows of one layer and id, and well mixed
  */
 record Queued(Write write, long line, int bytes, long nameHash) {
-    private static final long ODD = 0x9E3779B97F4A7C15L;
-
     static Queued of(Row row) {
-        long hash = (31L * row.layer().hashCode() + row.id().hashCode()) * ODD;
-        return new Queued(row.write(), row.line(), row.bytes(), hash ^ (hash >>> 32));
+        Write write = row.write();
+        return new Queued(write, row.line(), row.bytes(), 2 * hash(row.layer()) + hash(row.id()));
+    }
+
+    private static long hash(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return IdHash.of(bytes, 0, bytes.length);
     }
 }

@@ -16,6 +16,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.index.Searcher;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -102,6 +103,14 @@ public final class QueryService {
         if (request.getWindowMicros() < 0 || request.getWindowMicros() > Long.MAX_VALUE / 2000) {
             throw new IllegalArgumentException("the window is out of range");
         }
+        for (int i = 0; i < request.getReadUpToCount(); i++) {
+            Place place = request.getReadUpTo(i);
+            if (i == RequestLimits.MAX_PLACES
+                    || !ItemName.isWellFormed(place.getName())
+                    || !Span.GROUND.contains(new Key(place.getCell(), 0))) {
+                throw new IllegalArgumentException("malformed or too many places to read on from");
+            }
+        }
         WireBox box = request.getBox();
         return request.hasBox()
                 ? new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast())
@@ -171,6 +180,12 @@ public final class QueryService {
             QueryRequest request, Area area, LeasedGround ground, long sinceNanos, QueryReply.Builder reply) {
         SpanSet answered = new SpanSet();
         reply.getAnsweredList().forEach(span -> answered.add(Wire.span(span)));
+        // A key that is read in several pages is a source of notes in each, and a safe destination in none.
+        SpanSet origins = new SpanSet(answered.spans());
+        if (reply.hasReadUpTo()) {
+            origins.add(Wire.keySpan(reply.getReadUpTo()));
+        }
+        request.getReadUpToList().forEach(place -> answered.remove(Wire.keySpan(place)));
         long layerBits = request.getLayersCount() == 0 ? NotePage.ALL_LAYERS : 0;
         for (String layer : request.getLayersList()) {
             byte[] bytes = layer.getBytes(UTF_8);
@@ -180,7 +195,7 @@ public final class QueryService {
             // A crowd leaves thousands a second, and few concern this query, so the cheapest tests come first.
             ((GroundState) replica.state()).forEachNoteSince(sinceNanos, layerBits, (page, end) -> {
                 if (!page.endsIn(end, area)
-                        || !answered.contains(page.origin(end))
+                        || !origins.contains(page.origin(end))
                         || answered.contains(page.destination(end))) {
                     return;
                 }

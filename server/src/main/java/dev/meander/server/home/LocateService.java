@@ -1,5 +1,6 @@
 package dev.meander.server.home;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -17,11 +18,17 @@ import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Says where items are, from a home's leader that has confirmed its lead since the request came. */
 public final class LocateService {
     private static final int PAGE_ITEMS = 2000;
+    /** Reached only where many names share one key, so that the table cannot divide them. */
+    private static final int MAX_LISTED = 2 * PAGE_ITEMS;
+
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
     private final Replicas replicas;
@@ -46,13 +53,12 @@ public final class LocateService {
             return;
         }
         leader.confirm(
-                () -> queue.submit(
-                        (now, waited, mayWait) -> read(home, key, name, request.getCountLayer(), now, mayWait), reply),
+                () -> queue.submit((now, waited, mayWait) -> read(home, key, name, request, now, mayWait), reply),
                 () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
     }
 
     private Message.@Nullable Builder read(
-            Replica home, Key key, @Nullable ItemName name, String countLayer, long nowNanos, boolean mayWait) {
+            Replica home, Key key, @Nullable ItemName name, LocateRequest request, long nowNanos, boolean mayWait) {
         if (!home.span().contains(key) || home.leadership().isEmpty() || !home.replicated()) {
             return Message.newBuilder().setFailure(replicas.notHere(key));
         }
@@ -63,22 +69,39 @@ public final class LocateService {
         LocateReply.Builder reply = LocateReply.newBuilder();
         if (name != null) {
             add(state, name.bytes(), state.table().get(name), reply);
-        } else if (!countLayer.isEmpty()) {
+        } else if (!request.getCountLayer().isEmpty()) {
             if (!home.span().start().equals(key)) {
                 return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
             }
-            reply.setCount(state.count(countLayer)).setNext(Wire.of(home.span().end()));
+            reply.setCount(state.count(request.getCountLayer()))
+                    .setNext(Wire.of(home.span().end()));
         } else {
-            long next = key.cell();
-            // Items on their way carry their values, so those end a page early.
-            while (next < home.span().end().cell()
-                    && reply.getPlacesCount() < PAGE_ITEMS
-                    && reply.getArrivingCount() < 4) {
-                next = state.table().list(next, (listed, row) -> add(state, listed, row, reply));
-            }
-            reply.setNext(Wire.of(new Key(next, 0)));
+            list(state, key.cell(), request.getAfter(), home.span().end().cell(), reply);
         }
         return Message.newBuilder().setLocateReply(reply);
+    }
+
+    private record Listed(ItemName name, HomeRow row) {}
+
+    private static void list(HomeState state, long from, ByteString after, long end, LocateReply.Builder reply) {
+        ItemName last = ItemName.of(after);
+        long next = from;
+        // Items on their way carry their values, so those end a page early.
+        while (next < end && reply.getPlacesCount() < PAGE_ITEMS && reply.getArrivingCount() < 4) {
+            List<Listed> some = new ArrayList<>();
+            next = state.table().list(next, (name, row) -> some.add(new Listed(new ItemName(name), row)));
+            some.removeIf(listed -> listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0);
+            if (some.size() > MAX_LISTED) {
+                some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
+                        .thenComparing(Listed::name));
+                some.subList(0, MAX_LISTED).forEach(listed -> add(state, listed.name.bytes(), listed.row, reply));
+                ItemName stop = some.get(MAX_LISTED - 1).name;
+                reply.setNext(Wire.of(stop.homeKey())).setAfter(stop.toWire());
+                return;
+            }
+            some.forEach(listed -> add(state, listed.name.bytes(), listed.row, reply));
+        }
+        reply.setNext(Wire.of(new Key(next, 0)));
     }
 
     private static void add(HomeState state, byte[] name, HomeRow row, LocateReply.Builder reply) {
