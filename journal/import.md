@@ -72,3 +72,29 @@ generated items, and held 1.5 to 1.8 million copies each. `bench verify` found 1
 to brute force through the Java client and through HTTP, 828 million items in all. After SIGKILL of every process the
 cluster served again in 5.8 s, and the same circles were right again. An export (380,000 items a second) had the same
 items as the two files.
+
+## Quotes in TSV
+
+TSV has two dialects. Spreadsheets, pandas and our own export quote as in CSV; databases and GeoNames never quote. Read as CSV, the cell
+`"Old Mill` ran on to a `6"` two rows down, and its item took that row's position, in a file that was valid CSV.
+
+| Option | Why not |
+|---|---|
+| No quotes in TSV | Misreads spreadsheets' files, and earlier exports with a line break in a value |
+| A flag | The default would still misread one dialect silently |
+| Choose a dialect from the first 64 KiB | The first quote may come later |
+| Decide for each cell (chosen) | |
+
+A cell is quoted if its closing quote ends a cell and no line inside is a good row. That leaves one ambiguity, a value that holds rows
+of a table of the same shape, so the export encodes any TSV cell with both a tab and a line break. CSV has one dialect, and keeps it.
+
+## Items inside wrappers
+
+Any member called `items` or `features` used to make its object a collection, unless the position came first. The order of members means
+nothing, and a collection may not fit in memory, so the reader now looks 64 KiB ahead to see whether the file's first object is an item.
+Only if it is not are its arrays streamed. Every later object is read whole before it is judged.
+
+## Counting repeated ids
+
+An exact count needs memory for every id. The servers know whether a write replaced something, but not whether that came from this file,
+and a dry run has no servers. So the first million ids are remembered, in 16 MiB; past them the summary counts rows and says so.

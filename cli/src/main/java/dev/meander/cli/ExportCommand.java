@@ -1,11 +1,9 @@
 package dev.meander.cli;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.Format;
 import dev.meander.transfer.ItemWriter;
-import java.io.FileOutputStream;
+import dev.meander.transfer.WholeFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -52,7 +50,7 @@ final class ExportCommand extends ClientCommand {
                     write(client, pipe, Format.CSV);
                 }
             } else {
-                writeFile(client);
+                WholeFile.write(file, out -> write(client, out, Format.CSV));
             }
             summary = "Exported " + progress.summary(written.get()) + ".";
         }
@@ -64,17 +62,6 @@ final class ExportCommand extends ClientCommand {
             terminal().print(summary);
         }
         return Exit.OK;
-    }
-
-    /** A failed export must neither pass for a backup nor destroy the last one. */
-    private void writeFile(MeanderClient client) throws IOException {
-        Path partial = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
-        partial.toFile().deleteOnExit();
-        try (FileOutputStream out = new FileOutputStream(partial.toFile())) {
-            write(client, out, Format.CSV);
-            out.getFD().sync();
-        }
-        Files.move(partial, file, ATOMIC_MOVE);
     }
 
     private void write(MeanderClient client, OutputStream out, Format otherwise) throws IOException {

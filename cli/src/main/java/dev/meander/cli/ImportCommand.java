@@ -17,6 +17,7 @@ import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
 import dev.meander.transfer.ReadAhead;
 import dev.meander.transfer.ReadOptions;
+import dev.meander.transfer.Repeats;
 import dev.meander.transfer.Report;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.Sample;
@@ -46,7 +47,7 @@ final class ImportCommand extends ClientCommand implements Report {
 
     @Option(
             names = {"-l", "--layer"},
-            description = "For rows that name none. Default: default.")
+            description = "For every row, unless --layer-column is given. Default: the file's, or default.")
     private @Nullable String layer;
 
     @Option(names = "--format", description = "csv, tsv, geojson or jsonl. Default: by the file's name and content.")
@@ -73,7 +74,10 @@ final class ImportCommand extends ClientCommand implements Report {
     private final Map<Field, String> columns = new EnumMap<>(Field.class);
     private long badRows;
 
-    @Option(names = "--id-column", paramLabel = "C", description = "A column's name, or its number from 1.")
+    @Option(
+            names = "--id-column",
+            paramLabel = "C",
+            description = "A column's name, its number from 1, or a path such as a.b in JSON.")
     void idColumn(String column) {
         choose(Field.ID, column);
     }
@@ -86,6 +90,11 @@ final class ImportCommand extends ClientCommand implements Report {
     @Option(names = "--lon-column", paramLabel = "C", description = "Likewise for the longitude.")
     void lonColumn(String column) {
         choose(Field.LON, column);
+    }
+
+    @Option(names = "--position-column", paramLabel = "C", description = "Likewise for both, as in POINT (13.4 52.5).")
+    void positionColumn(String column) {
+        choose(Field.POSITION, column);
     }
 
     @Option(names = "--value-column", paramLabel = "C", description = "Likewise for the value; '' for none.")
@@ -170,36 +179,57 @@ final class ImportCommand extends ClientCommand implements Report {
     private void transfer(InputStream in, Consumer<Row> sink, Runnable finish, LongSupplier done) throws IOException {
         CountingInputStream counted = new CountingInputStream(in);
         double size = size();
+        Repeats repeats = new Repeats();
         String summary;
         double seconds;
         try (Progress progress = new Progress(terminal(), done, () -> size == 0 ? 0 : counted.getCount() / size)) {
             try {
-                ReadAhead.copy(rows -> ItemReader.read(file.toString(), counted, options(), this, rows), sink);
+                ReadAhead.copy(
+                        rows -> ItemReader.read(file.toString(), counted, options(), this, rows),
+                        repeats.andThen(sink));
             } catch (BadFileException | IOException e) {
                 finish.run();
                 throw new IllegalArgumentException(
                         label() + ": " + e.getMessage()
                                 + (dryRun || done.getAsLong() == 0
                                         ? ""
-                                        : ". The " + Terminal.number(done.getAsLong()) + " items before it are saved"),
+                                        : ". The " + Terminal.number(done.getAsLong()) + " rows before it are saved"),
                         e);
             }
             finish.run();
-            summary = progress.summary(done.getAsLong());
+            summary = repeats.isComplete()
+                    ? progress.summary(done.getAsLong() - repeats.count())
+                    : progress.summary(done.getAsLong(), "row");
             seconds = progress.seconds();
         }
         String result = (dryRun ? "Checked " : "Imported ")
                 + summary
-                + (badRows == 0 ? "." : ". Bad rows left out: " + Terminal.number(badRows) + ".");
+                + "." + describe(repeats)
+                + (badRows == 0 ? "" : " Bad rows left out: " + Terminal.number(badRows) + ".");
         if (print) {
             terminal().say(result);
         } else if (json) {
             terminal()
                     .printJson(Map.of(
-                            dryRun ? "valid" : "imported", done.getAsLong(), "bad_rows", badRows, "seconds", seconds));
+                            dryRun ? "valid" : "imported",
+                            done.getAsLong() - repeats.count(),
+                            "repeated_rows",
+                            repeats.count(),
+                            "bad_rows",
+                            badRows,
+                            "seconds",
+                            seconds));
         } else {
             terminal().print(result);
         }
+    }
+
+    private static String describe(Repeats repeats) {
+        return repeats.count() == 0
+                ? ""
+                : " Rows that repeated an id, and replaced the earlier row: "
+                        + (repeats.isComplete() ? "" : "at least ") + Terminal.number(repeats.count())
+                        + ", the first at line " + repeats.firstLine() + ".";
     }
 
     @Override

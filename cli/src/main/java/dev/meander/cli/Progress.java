@@ -28,9 +28,13 @@ final class Progress implements AutoCloseable {
 
     /** Such as "1,000 items in 2.0 s (500 a second)". */
     String summary(long items) {
+        return summary(items, "item");
+    }
+
+    String summary(long items, String unit) {
         double seconds = seconds();
-        return Terminal.number(items) + (items == 1 ? " item in " : " items in ") + Terminal.decimal(seconds, 1) + " s"
-                + (items < 10_000 ? "" : " (" + Terminal.number((long) (items / seconds)) + " a second)");
+        return Terminal.number(items) + " " + unit + (items == 1 ? " in " : "s in ") + Terminal.decimal(seconds, 1)
+                + " s" + (items < 10_000 ? "" : " (" + Terminal.number((long) (items / seconds)) + " a second)");
     }
 
     static String bar(double share, int width) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -90,6 +91,8 @@ class CommandsTest {
             JsonNode result = Run.withInput(file, "import", "-", "-l", "shops", "--json", "--cluster", cluster.dir())
                     .exits(Exit.BAD_ROWS, "line 4: the longitude \"x\"")
                     .json();
+            assertThat(result.get("imported").asInt()).isEqualTo(1);
+            assertThat(result.get("repeated_rows").asInt()).isEqualTo(1);
             assertThat(result.get("bad_rows").asInt()).isEqualTo(1);
             assertThat(in("shops", "export").ok().out()).isEqualTo("layer,id,lat,lon,value\nshops,a,4.0,3.5,new\n");
         }
@@ -121,6 +124,17 @@ class CommandsTest {
                         .get("value_base64")
                         .asString())
                 .isEqualTo("AP8N");
+    }
+
+    @Test
+    void anExportKeepsTheModeOfTheFileThatItReplaces(@TempDir Path folder) throws IOException {
+        Path backup = Files.writeString(folder.resolve("backup.csv"), "the last one");
+        Files.setPosixFilePermissions(backup, PosixFilePermissions.fromString("rw-r-----"));
+        in("none", "export", Files.createSymbolicLink(folder.resolve("latest.csv"), backup))
+                .ok();
+        assertThat(backup).hasContent("layer,id,lat,lon,value");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+                .isEqualTo("rw-r-----");
     }
 
     @Test

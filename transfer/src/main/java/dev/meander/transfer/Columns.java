@@ -1,7 +1,10 @@
 package dev.meander.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Which column holds which field. */
 final class Columns {
@@ -23,35 +27,113 @@ final class Columns {
 
     private final Map<Field, Integer> positions = new EnumMap<>(Field.class);
 
-    /** @throws BadFileException if the id or a coordinate has no column, or a field has two */
+    /** Further columns with an id's name, such as {@code @id} beside {@code id}. They must agree with the first. */
+    private int[] otherIds = {};
+
+    /** @throws BadFileException if the id or the position has no column, or a field other than the id has two */
     Columns(List<String> names, Map<Field, String> chosen) {
+        this(names, chosen, List.of(Field.values()));
+    }
+
+    /** Looks only for these fields. */
+    Columns(List<String> names, Map<Field, String> chosen, List<Field> fields) {
         this.names = List.copyOf(names);
-        for (Field field : Field.values()) {
-            int[] found = find(field, names, chosen);
-            if (found.length > 1) {
-                throw new BadFileException("both " + quote(names.get(found[0])) + " and " + quote(names.get(found[1]))
-                        + " could be the " + field.label() + "; choose one with " + field.flag());
-            }
-            String wanted = chosen.getOrDefault(field, "");
-            boolean needed = field == Field.ID || field == Field.LAT || field == Field.LON;
-            if (found.length == 0 && (needed || !wanted.isEmpty())) {
-                throw new BadFileException("there is no " + (wanted.isEmpty() ? field.label() : quote(wanted))
-                        + " among " + quote(names) + "; name the " + field.label() + " with " + field.flag());
-            }
-            if (found.length == 1) {
-                positions.put(field, found[0]);
+        boolean oneCell = fields.contains(Field.POSITION) && hasOneCellPosition(names, chosen);
+        for (Field field : fields) {
+            if (oneCell ? field != Field.LAT && field != Field.LON : field != Field.POSITION) {
+                place(field, chosen);
             }
         }
         rest = IntStream.range(0, names.size())
-                .filter(column -> !names.get(column).isBlank() && !positions.containsValue(column))
+                .filter(column -> !names.get(column).isBlank()
+                        && !positions.containsValue(column)
+                        && !Ints.contains(otherIds, column))
                 .toArray();
+    }
+
+    private void place(Field field, Map<Field, String> chosen) {
+        int[] found = find(field, names, chosen);
+        if (found.length > 1 && field != Field.ID) {
+            throw new BadFileException(ambiguity(field, found[0], found[1]));
+        }
+        String wanted = chosen.getOrDefault(field, "");
+        boolean needed = field == Field.ID || field == Field.LAT || field == Field.LON;
+        if (found.length == 0 && (needed || !wanted.isEmpty())) {
+            throw new BadFileException("there is no " + (wanted.isEmpty() ? field.label() : quote(wanted)) + " among "
+                    + quote(names) + "; name the " + field.label() + " with " + field.flag());
+        }
+        if (found.length > 0) {
+            positions.put(field, found[0]);
+        }
+        if (found.length > 1) {
+            otherIds = Arrays.copyOfRange(found, 1, found.length);
+        }
+    }
+
+    private String ambiguity(Field field, int one, int other) {
+        return "both " + quote(names.get(one)) + " and " + quote(names.get(other)) + " could be the " + field.label()
+                + "; choose one with " + field.flag();
     }
 
     /** How many of id, latitude and longitude these names would give: the measure of a header. */
     static int score(List<String> names, Map<Field, String> chosen) {
-        return (int) List.of(Field.ID, Field.LAT, Field.LON).stream()
+        return (hasOneCellPosition(names, chosen)
+                        ? 2 * count(names, chosen, Field.POSITION)
+                        : count(names, chosen, Field.LAT, Field.LON))
+                + count(names, chosen, Field.ID);
+    }
+
+    private static boolean hasOneCellPosition(List<String> names, Map<Field, String> chosen) {
+        boolean asked = !chosen.getOrDefault(Field.POSITION, "").isEmpty();
+        return asked
+                || (!chosen.containsKey(Field.LAT)
+                        && !chosen.containsKey(Field.LON)
+                        && count(names, chosen, Field.LAT, Field.LON) == 0
+                        && count(names, chosen, Field.POSITION) == 1);
+    }
+
+    private static int count(List<String> names, Map<Field, String> chosen, Field... fields) {
+        return (int) Stream.of(fields)
                 .filter(field -> find(field, names, chosen).length > 0)
                 .count();
+    }
+
+    /** Empty if the field has no column. */
+    String name(Field field) {
+        return get(field, names);
+    }
+
+    /** Throws if the row has two different ids. */
+    String id(List<String> cells) {
+        String id = get(Field.ID, cells);
+        for (int column : otherIds) {
+            String other = column < cells.size() ? cells.get(column) : "";
+            if (id.isEmpty()) {
+                id = other;
+            } else if (!other.isEmpty() && !other.equals(id)) {
+                throw new IllegalArgumentException(
+                        ambiguity(Field.ID, requireNonNull(positions.get(Field.ID)), column));
+            }
+        }
+        return id;
+    }
+
+    /** Throws if it is in one cell, which cannot be read. */
+    Position position(List<String> cells) {
+        return has(Field.POSITION)
+                ? Position.ofCell(name(Field.POSITION), get(Field.POSITION, cells))
+                : new Position(get(Field.LAT, cells), get(Field.LON, cells));
+    }
+
+    /** Whether the cells fill the columns exactly, and have a position. */
+    boolean isRow(List<String> cells) {
+        try {
+            return cells.size() == names.size()
+                    && Coordinate.isNumber(position(cells).lat())
+                    && Coordinate.isNumber(position(cells).lon());
+        } catch (IllegalArgumentException noPosition) {
+            return false;
+        }
     }
 
     boolean has(Field field) {
@@ -95,7 +177,8 @@ final class Columns {
                 .toArray();
     }
 
-    private static String plain(String name) {
+    /** In lower case, without its decoration. */
+    static String plain(String name) {
         return name.length() > 100
                 ? name
                 : DECORATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);

@@ -10,6 +10,10 @@ public enum Field {
     ID(List.of("id"), List.of("itemid", "identifier", "uuid")),
     LAT(List.of("lat", "latitude"), List.of("decimallatitude", "y")),
     LON(List.of("lon", "lng", "long", "longitude"), List.of("decimallongitude", "x")),
+    /** Both coordinates in one cell. Looked for only where neither has a column of its own. */
+    POSITION(
+            List.of("geometry", "geom", "thegeom", "wkt", "latlon", "latlng", "latlong", "lonlat", "lnglat", "longlat"),
+            List.of("position", "location", "loc", "point", "geopoint", "coordinates", "coords", "georeference")),
     VALUE(List.of("value"), List.of()),
     VALUE_BASE64(List.of("valuebase64"), List.of());
 

@@ -17,7 +17,7 @@ public enum Format {
             case "csv" -> Optional.of(CSV);
             case "tsv", "tab" -> Optional.of(TSV);
             case "geojson", "json" -> Optional.of(GEOJSON);
-            case "jsonl", "ndjson", "geojsonl" -> Optional.of(JSONL);
+            case "jsonl", "ndjson", "geojsonl", "geojsonseq", "geojsons" -> Optional.of(JSONL);
             default -> Optional.empty();
         };
     }

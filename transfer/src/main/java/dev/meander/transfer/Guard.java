@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import java.util.Base64;
 import java.util.regex.Pattern;
@@ -14,18 +15,31 @@ import java.util.regex.Pattern;
 final class Guard {
     private static final String BINARY = "'base64:";
     private static final Pattern RISKY = Pattern.compile("'++base64:|'*+(?:[\\t\\r]|\\s*+[=+\\-@＝＋－＠])");
+    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t|").precomputed();
+    private static final Pattern INNER_FORMULA = Pattern.compile("[,;\\t|] *+[=+\\-@＝＋－＠]");
     private static final Pattern NUMBER = Pattern.compile("'*+[+-]\\d++(?:\\.\\d++)?");
 
     private Guard() {}
 
-    static String add(String text) {
+    /** A reader could take a TSV cell that has both tabs and lines for several rows, so that is encoded too. */
+    static String add(String text, char separator) {
+        if (separator == '\t' && text.indexOf('\t') >= 0 && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0)) {
+            return encode(text.getBytes(UTF_8));
+        }
         return isRisky(text) ? "'" + text : text;
     }
 
-    static String add(byte[] value) {
-        return Utf8.isWellFormed(value)
-                ? add(new String(value, UTF_8))
-                : BINARY + Base64.getEncoder().encodeToString(value);
+    static String add(byte[] value, char separator) {
+        return Utf8.isWellFormed(value) ? add(new String(value, UTF_8), separator) : encode(value);
+    }
+
+    /** Whether a spreadsheet that splits at some other separator too would find a formula in the unquoted cell. */
+    static boolean needsQuotes(String cell) {
+        return SEPARATORS.matchesAnyOf(cell) && INNER_FORMULA.matcher(cell).find();
+    }
+
+    private static String encode(byte[] bytes) {
+        return BINARY + Base64.getEncoder().encodeToString(bytes);
     }
 
     static boolean isOn(String cell) {

@@ -1,20 +1,24 @@
 package dev.meander.transfer;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A table's separator and columns. The header is the first row that, under some separator, names an id and both
- * coordinates; so one search settles the separator and steps over titles.
+ * A table's separator and columns. The header is the first row that, under some separator, names an id and a position;
+ * so one search settles the separator and steps over titles. Where columns are known by number, the separator is the
+ * one under which most rows have a position.
  *
  * @param line where the header starts; for a table without one, the line before its first row
  * @param present false for a table without a header
@@ -24,72 +28,107 @@ record Header(char separator, long line, List<String> names, boolean present) {
 
     private static final List<String> PLAIN = List.of("layer", "id", "lat", "lon", "value");
 
+    /** The first rows of the file, under one separator. */
+    private record Split(char separator, List<TableRecord> rows) {
+        Stream<TableRecord> where(Predicate<List<String>> test) {
+            return rows.stream().filter(row -> test.test(row.cells()));
+        }
+    }
+
     /** @param start the first part of the file */
     static Header find(String start, Map<Field, String> chosen) {
-        boolean byNumber = Stream.of(Field.ID, Field.LAT, Field.LON)
-                .allMatch(field -> Ints.tryParse(chosen.getOrDefault(field, "")) != null);
-        Header best = null;
-        long bestRank = -1;
-        for (char separator : ",;\t|".toCharArray()) {
-            for (CsvRecord row : firstRows(start, separator)) {
-                List<String> cells = row.getFields();
-                long line = row.getStartingLineNumber();
-                int score = Columns.score(cells, chosen);
-                // The earliest full header, or failing that the row most like one, for the message.
-                long rank = score == 3 ? Long.MAX_VALUE - line : (long) score << 32 | cells.size();
-                if (rank > bestRank) {
-                    bestRank = rank;
-                    best = new Header(separator, line, cells, true);
-                }
-            }
+        List<Split> splits = Stream.of(',', ';', '\t', '|')
+                .map(separator -> new Split(separator, firstRows(start, separator)))
+                .toList();
+        int id = numberOf(Field.ID, chosen);
+        int lat = numberOf(Field.LAT, chosen);
+        int lon = numberOf(Field.LON, chosen);
+        if (id >= 0 && lat >= 0 && lon >= 0) {
+            return byNumber(splits, id, lat, lon).orElseGet(() -> byName(splits, chosen));
         }
-        if (best == null) {
-            throw new BadFileException("no header can be read at the start of the file; is a quote left open?");
+        Header named = byName(splits, chosen);
+        if (Columns.score(named.names, chosen) == 3
+                || chosen.keySet().stream().anyMatch(field -> field != Field.LAYER)) {
+            return named;
         }
-        if (byNumber) {
-            Columns columns = new Columns(best.names, chosen);
-            return Coordinate.isNumber(columns.get(Field.LAT, best.names))
-                    ? best.asData(IntStream.rangeClosed(1, best.names.size())
-                            .mapToObj(Integer::toString)
-                            .toList())
-                    : best;
-        }
-        if (chosen.isEmpty() && Columns.score(best.names, chosen) < 3 && best.looksPlain()) {
-            return new Header(best.separator, 0, PLAIN, false);
-        }
-        return best;
+        return byNumber(splits, 1, 2, 3)
+                .filter(found -> !found.present && found.names.size() == PLAIN.size())
+                .filter(found -> splits.stream()
+                        .filter(split -> split.separator == found.separator)
+                        .flatMap(split -> split.where(cells -> isNumber(cells, 0)))
+                        .findAny()
+                        .isEmpty())
+                .map(found -> new Header(found.separator, found.line, PLAIN, false))
+                .orElse(named);
     }
 
-    static CsvReader.CsvReaderBuilder parser(char separator) {
-        return CsvReader.builder()
-                .fieldSeparator(separator)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .allowUnclosedQuote(false);
+    /** Whether the first line has a space beside each separator. Such spaces then belong to no cell. */
+    boolean isPadded(String start) {
+        String first = start.lines().skip(present ? line - 1 : line).findFirst().orElse("");
+        List<String> cells = Splitter.on(separator).splitToList(first.replaceAll("\"[^\"]*\"", "x"));
+        return IntStream.range(1, cells.size())
+                .allMatch(i -> cells.get(i).startsWith(" ") || cells.get(i - 1).endsWith(" "));
     }
 
-    /** Whether the file has spaces after its separators, which then belong to no cell. */
-    boolean padded() {
-        return names.stream().skip(1).allMatch(name -> name.startsWith(" "));
+    /** The earliest full header, or failing that the row most like one, for the message. */
+    private static Header byName(List<Split> splits, Map<Field, String> chosen) {
+        return splits.stream()
+                .flatMap(split ->
+                        split.rows.stream().map(row -> new Header(split.separator, row.line(), row.cells(), true)))
+                .max(Comparator.comparingLong(header -> {
+                    int score = Columns.score(header.names, chosen);
+                    return score == 3 ? Long.MAX_VALUE - header.line : (long) score << 32 | header.names.size();
+                }))
+                .orElseThrow(() ->
+                        new BadFileException("no header can be read at the start of the file; is a quote left open?"));
     }
 
-    private Header asData(List<String> columnNames) {
-        return new Header(separator, line - 1, columnNames, false);
+    /** Empty if no row has a position in these columns, which count from 0. */
+    private static Optional<Header> byNumber(List<Split> splits, int id, int lat, int lon) {
+        Predicate<List<String>> hasPosition = cells -> isNumber(cells, lat) && isNumber(cells, lon);
+        Split best = splits.stream()
+                .max(Comparator.comparingLong(split -> split.where(hasPosition).count()))
+                .orElseThrow();
+        return best.where(hasPosition)
+                .findFirst()
+                .map(good -> best.where(cells -> IntStream.of(id, lat, lon).noneMatch(column -> isNumber(cells, column))
+                                && IntStream.of(lat, lon).allMatch(column -> isFilled(cells, column)))
+                        .filter(row -> row.line() < good.line())
+                        .findFirst()
+                        .map(row -> new Header(best.separator, row.line(), row.cells(), true))
+                        .orElseGet(() -> new Header(
+                                best.separator,
+                                best.where(cells -> cells.size() > 1)
+                                                .findFirst()
+                                                .orElse(good)
+                                                .line()
+                                        - 1,
+                                IntStream.rangeClosed(1, good.cells().size())
+                                        .mapToObj(Integer::toString)
+                                        .toList(),
+                                false)));
     }
 
-    private boolean looksPlain() {
-        return names.size() == PLAIN.size()
-                && !Coordinate.isNumber(names.get(0))
-                && Coordinate.isNumber(names.get(2))
-                && Coordinate.isNumber(names.get(3));
+    /** From 0; negative unless the column is chosen by number. */
+    private static int numberOf(Field field, Map<Field, String> chosen) {
+        return Objects.requireNonNullElse(Ints.tryParse(chosen.getOrDefault(field, "")), 0) - 1;
     }
 
-    private static List<CsvRecord> firstRows(String start, char separator) {
-        List<CsvRecord> rows = new ArrayList<>();
-        Iterator<CsvRecord> reader = parser(separator)
-                .trimWhitespacesAroundQuotes(true)
-                .ofCsvRecord(start)
-                .iterator();
+    private static boolean isFilled(List<String> cells, int column) {
+        return column < cells.size() && !cells.get(column).isBlank();
+    }
+
+    private static boolean isNumber(List<String> cells, int column) {
+        return column < cells.size() && Coordinate.isNumber(cells.get(column));
+    }
+
+    private static List<TableRecord> firstRows(String start, char separator) {
+        List<TableRecord> rows = new ArrayList<>();
+        Iterator<TableRecord> reader = TableRecord.read(
+                new StringReader(start),
+                separator,
+                true,
+                cells -> cells.stream().filter(Coordinate::isNumber).count() >= 2);
         try {
             while (rows.size() < MAX_TITLE_ROWS && reader.hasNext()) {
                 rows.add(reader.next());

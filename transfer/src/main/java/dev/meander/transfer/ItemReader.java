@@ -46,13 +46,17 @@ public final class ItemReader {
                     + " archive, or name the encoding with --encoding");
         }
         Rows rows = new Rows(options, report, sink);
+        if (start.startsWith(JsonReader.RECORD_SEPARATOR)) {
+            new JsonReader(rows).readSequence(text);
+            return rows.bad();
+        }
         switch (format(name, options)
                 .orElseGet(() -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
             case CSV, TSV -> TableReader.read(start, text, rows);
-            case GEOJSON -> new JsonReader(rows).readDocument(text);
+            case GEOJSON -> new JsonReader(rows).readDocument(start, text);
             case JSONL -> {
                 if (start.stripLeading().startsWith("[")) {
-                    new JsonReader(rows).readDocument(text);
+                    new JsonReader(rows).readDocument(start, text);
                 } else {
                     new JsonReader(rows).readLines(text);
                 }

@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import com.google.common.base.Utf8;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.meander.client.Item;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,6 +30,12 @@ public interface ItemWriter {
     private static ItemWriter table(char separator, OutputStream out) {
         CsvWriter csv = CsvWriter.builder()
                 .fieldSeparator(separator)
+                .quoteStrategy(new QuoteStrategy() {
+                    @Override
+                    public boolean quoteValue(int line, int column, String cell) {
+                        return Guard.needsQuotes(cell);
+                    }
+                })
                 .lineDelimiter(LineDelimiter.LF)
                 .build(out);
         csv.writeRecord("layer", "id", "lat", "lon", "value");
@@ -36,11 +43,11 @@ public interface ItemWriter {
             @Override
             public void write(Item item) {
                 csv.writeRecord(
-                        Guard.add(item.layer()),
-                        Guard.add(item.id()),
+                        Guard.add(item.layer(), separator),
+                        Guard.add(item.id(), separator),
                         NumberOutput.toString(item.lat(), true),
                         NumberOutput.toString(item.lon(), true),
-                        Guard.add(item.value()));
+                        Guard.add(item.value(), separator));
             }
 
             @Override

@@ -1,26 +1,46 @@
 package dev.meander.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads GeoJSON and JSON Lines. Either may hold features or plain objects, alone, in an array or in a collection. */
+/**
+ * Reads GeoJSON, JSON Lines and JSON text sequences. Each may hold features or plain objects: alone, in an array, or in
+ * arrays inside a wrapper, which is an object that is no item itself. A FeatureCollection is a wrapper.
+ */
 final class JsonReader {
-    static final JsonMapper JSON = new JsonMapper();
+    /** Python writes NaN for what is missing, and people leave comments and last commas. None is ambiguous. */
+    static final JsonMapper JSON = JsonMapper.builder()
+            .enable(
+                    JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS,
+                    JsonReadFeature.ALLOW_JAVA_COMMENTS,
+                    JsonReadFeature.ALLOW_TRAILING_COMMA)
+            .build();
+
     static final int MAX_MEMBERS = 1000;
+    /** Starts each record of a JSON text sequence (RFC 7464). */
+    static final String RECORD_SEPARATOR = "\u001e";
 
     private static final int MAX_SHAPES = 1000;
+    /** An array that starts with this many elements without a position is no list of items. */
+    private static final int MAX_UNPLACED = 1000;
+
     private static final Pattern DEGREES_CRS = Pattern.compile("^$|CRS:?84|\\b4326\\b|\\b4979\\b");
 
     private final Rows rows;
@@ -31,15 +51,19 @@ final class JsonReader {
         this.rows = rows;
         featureColumns.put(Field.LAT, JsonRecord.LAT);
         featureColumns.put(Field.LON, JsonRecord.LON);
-        featureColumns.putAll(rows.options.columns());
+        featureColumns.putAll(rows.chosen);
     }
 
-    /** A syntax error ends the reading, since nothing after it can be trusted. */
-    void readDocument(Reader text) {
+    /**
+     * A syntax error ends the reading, since nothing after it can be trusted.
+     *
+     * @param start the first part of what {@code text} gives
+     */
+    void readDocument(String start, Reader text) {
         JsonParser json = JSON.createParser(text);
         try {
-            while (json.nextToken() != null) {
-                readValue(json, 0);
+            for (boolean wrapper = startsWithWrapper(start); json.nextToken() != null; wrapper = false) {
+                readValue(json, wrapper, () -> json.currentTokenLocation().getLineNr());
             }
         } catch (StreamReadException | StreamConstraintsException e) {
             throw new BadFileException("line " + json.currentLocation().getLineNr() + ": " + describe(e));
@@ -49,14 +73,34 @@ final class JsonReader {
     /** A syntax error costs only its line. */
     void readLines(BufferedReader text) throws IOException {
         long line = 0;
-        for (String content = text.readLine(); content != null; content = text.readLine(), line++) {
-            try (JsonParser json = JSON.createParser(content)) {
-                while (json.nextToken() != null) {
-                    readValue(json, line);
-                }
-            } catch (StreamReadException | StreamConstraintsException e) {
-                rows.reject(line + 1, describe(e));
+        for (String content = text.readLine(); content != null; content = text.readLine()) {
+            readPart(content, line++);
+        }
+    }
+
+    /** A syntax error costs only its record. */
+    void readSequence(Reader text) throws IOException {
+        Scanner records = new Scanner(text).useDelimiter(RECORD_SEPARATOR);
+        for (long line = 0; records.hasNext(); ) {
+            String content = records.next();
+            readPart(content, line);
+            line += CharMatcher.is('\n').countIn(content);
+        }
+        if (records.ioException() != null) {
+            throw records.ioException();
+        }
+    }
+
+    private void readPart(String content, long linesBefore) {
+        try (JsonParser json = JSON.createParser(content)) {
+            while (json.nextToken() != null) {
+                readValue(
+                        json,
+                        false,
+                        () -> linesBefore + json.currentTokenLocation().getLineNr());
             }
+        } catch (StreamReadException | StreamConstraintsException e) {
+            rows.reject(linesBefore + 1, describe(e));
         }
     }
 
@@ -66,45 +110,122 @@ final class JsonReader {
                 + e.getOriginalMessage().replaceFirst("(?s)(: enable `| \\(not recognized| \\(start marker).*", "");
     }
 
-    private void readValue(JsonParser json, long linesBefore) {
-        if (json.currentToken() == JsonToken.START_ARRAY) {
-            while (json.nextToken() != JsonToken.END_ARRAY) {
-                readObject(json, linesBefore);
+    /** Looks ahead, since a wrapper may be too large to hold, and an item's position may follow its own arrays. */
+    private boolean startsWithWrapper(String start) {
+        JsonRecord record = new JsonRecord();
+        try (JsonParser json = JSON.createParser(start)) {
+            if (json.nextToken() != JsonToken.START_OBJECT) {
+                return false;
             }
-        } else {
-            readObject(json, linesBefore);
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                json.nextToken();
+                record.add(name, json);
+            }
+        } catch (StreamReadException | StreamConstraintsException cutOff) {
+            // What came before decides.
+        }
+        record.finish(rows.chosen.values());
+        return !isItem(record);
+    }
+
+    /** @param line gives the line of the parser's token */
+    private void readValue(JsonParser json, boolean wrapper, LongSupplier line) {
+        if (json.isExpectedStartArrayToken()) {
+            readItems(json, line);
+            return;
+        }
+        long firstLine = line.getAsLong();
+        JsonRecord record = new JsonRecord();
+        boolean found = readObject(json, record, wrapper, line);
+        if (!found && !isItem(record)) {
+            for (Map.Entry<String, String> member : record.nested.entrySet()) {
+                found |= JsonText.read(member.getValue(), inner -> findLists(inner, member.getKey(), () -> firstLine));
+            }
+        }
+        if (!found) {
+            if (wrapper && isItem(record)) {
+                record.fault = "the object is too large to tell from a collection; give --format jsonl";
+            }
+            accept(firstLine, record);
         }
     }
 
-    private void readObject(JsonParser json, long linesBefore) {
-        long line = linesBefore + json.currentTokenLocation().getLineNr();
-        if (json.currentToken() != JsonToken.START_OBJECT) {
+    /** Fills the record, but for a wrapper's lists, whose items it reads. Returns whether there were such lists. */
+    private boolean readObject(JsonParser json, JsonRecord record, boolean wrapper, LongSupplier line) {
+        if (!json.isExpectedStartObjectToken()) {
             json.skipChildren();
-            rows.reject(line, "an item must be a JSON object");
-            return;
+            record.fault = "an item must be a JSON object";
+            return false;
         }
-        JsonRecord record = new JsonRecord();
-        boolean collection = false;
-        while (json.nextToken() == JsonToken.PROPERTY_NAME) {
-            String name = json.currentName();
+        boolean found = false;
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
             JsonToken token = json.nextToken();
-            if (token == JsonToken.START_ARRAY
-                    && (name.equals("features") || name.equals("items"))
-                    && json.streamReadContext().getNestingDepth() == 2
-                    && !record.isFeature()
-                    && Columns.score(record.names, rows.options.columns()) < 2) {
-                collection = true;
-                readValue(json, linesBefore);
-            } else if (token == JsonToken.START_OBJECT && name.equals("crs")) {
-                requireDegrees(line, JsonRecord.text(json));
+            if (token == JsonToken.START_OBJECT && name.equals("crs")) {
+                requireDegrees(line.getAsLong(), JsonText.of(json));
+            } else if (token.isStructStart() && (wrapper || record.hasType("FeatureCollection"))) {
+                found |= findLists(json, name, line);
             } else {
                 record.add(name, json);
             }
         }
-        if (!collection) {
-            record.finish();
-            accept(line, record);
+        record.finish(rows.chosen.values());
+        return found;
+    }
+
+    /** Reads the items of the arrays in this member of a wrapper, and returns whether any is a list of items. */
+    private boolean findLists(JsonParser json, String path, LongSupplier line) {
+        if (json.isExpectedStartArrayToken()) {
+            return readIfItems(json, path, line);
         }
+        boolean found = false;
+        if (json.isExpectedStartObjectToken()) {
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                json.nextToken();
+                found |= findLists(json, path + "." + name, line);
+            }
+        }
+        return found;
+    }
+
+    /** An array is a list of items if it has one of the usual names, or an element with a position. */
+    private boolean readIfItems(JsonParser json, String path, LongSupplier line) {
+        if (path.equals("features") || path.equals("items")) {
+            readItems(json, line);
+            return true;
+        }
+        List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            if (held.size() == MAX_UNPLACED) {
+                json.skipChildren();
+                continue;
+            }
+            JsonRecord record = new JsonRecord();
+            held.add(Map.entry(line.getAsLong(), record));
+            readObject(json, record, false, line);
+            if (isItem(record)) {
+                rows.note(path, () -> "items are taken from the list " + Columns.quote(path));
+                held.forEach(element -> accept(element.getKey(), element.getValue()));
+                readItems(json, line);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** To the end of the array that the parser is in. */
+    private void readItems(JsonParser json, LongSupplier line) {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            long firstLine = line.getAsLong();
+            JsonRecord record = new JsonRecord();
+            if (!readObject(json, record, false, line)) {
+                accept(firstLine, record);
+            }
+        }
+    }
+
+    /** Whether it is meant as an item, good or bad. */
+    private boolean isItem(JsonRecord record) {
+        return record.isFeature() || shapes.containsKey(record.names) || Columns.score(record.names, rows.chosen) >= 2;
     }
 
     private static void requireDegrees(long line, String crs) {
@@ -122,7 +243,7 @@ final class JsonReader {
         Columns columns = shapes.get(record.names);
         if (columns == null) {
             try {
-                columns = new Columns(record.names, record.isFeature() ? featureColumns : rows.options.columns());
+                columns = new Columns(record.names, record.hasGeometry() ? featureColumns : rows.chosen);
             } catch (BadFileException e) {
                 rows.reject(line, String.valueOf(e.getMessage()));
                 return;
@@ -131,6 +252,14 @@ final class JsonReader {
                 shapes.put(columns.names, columns);
             }
         }
-        rows.accept(line, columns, record.cells, false);
+        String id = columns.name(Field.ID);
+        if (record.nested.containsKey(id)) {
+            rows.reject(
+                    line,
+                    "the id is an object or an array; choose a part of it, as in --id-column "
+                            + Columns.quote(id + ".name"));
+        } else {
+            rows.accept(line, columns, record.cells, false);
+        }
     }
 }

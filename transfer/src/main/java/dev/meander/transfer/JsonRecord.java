@@ -1,20 +1,23 @@
 package dev.meander.transfer;
 
-import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** One JSON object, plain or a GeoJSON feature, flattened to names and cells. Numbers keep their spelling. */
+/** One JSON object, plain or a GeoJSON feature, flattened to names and cells. */
 final class JsonRecord {
     static final String LAT = "geometry.lat";
     static final String LON = "geometry.lon";
 
     final List<String> names = new ArrayList<>();
     final List<String> cells = new ArrayList<>();
+    /** The members that are objects or arrays, as JSON. */
+    final Map<String, String> nested = new LinkedHashMap<>();
 
     /** Why it cannot be an item. */
     @Nullable
@@ -23,52 +26,83 @@ final class JsonRecord {
     private boolean geometry;
     private @Nullable JsonRecord properties;
 
+    /** An object's members, with no meaning given to any. */
+    static JsonRecord of(String object) {
+        return JsonText.read(object, JsonRecord::members);
+    }
+
     /** Takes the member whose value the parser is on, and leaves the parser on that value's last token. */
     void add(String name, JsonParser json) {
         JsonToken token = json.currentToken();
         if (name.equals("geometry") && (token == JsonToken.START_OBJECT || token == JsonToken.VALUE_NULL)) {
             addGeometry(json);
         } else if (name.equals("properties") && token == JsonToken.START_OBJECT) {
-            JsonRecord inner = new JsonRecord();
-            while (json.nextToken() == JsonToken.PROPERTY_NAME) {
-                String property = json.currentName();
-                json.nextToken();
-                inner.put(property, text(json));
-            }
-            properties = inner;
+            properties = members(json);
         } else {
-            put(name, text(json));
+            addPlain(name, json);
         }
     }
 
-    /** After the last member. A feature's properties come to the top, and win over its own members. */
-    void finish() {
+    /**
+     * After the last member. A feature's properties come to the top, and those with a value win over its own members.
+     *
+     * @param wanted names of columns, of which those with dots are looked for in nested members
+     */
+    void finish(Collection<String> wanted) {
         if (geometry) {
             remove("type");
             remove("bbox");
             remove("properties");
         }
         JsonRecord inner = properties;
-        for (int i = 0; inner != null && i < inner.names.size(); i++) {
-            remove(inner.names.get(i));
-            put(inner.names.get(i), inner.cells.get(i));
+        if (inner != null) {
+            for (int i = 0; i < inner.names.size(); i++) {
+                if (!inner.cells.get(i).isEmpty() || !names.contains(inner.names.get(i))) {
+                    remove(inner.names.get(i));
+                    put(inner.names.get(i), inner.cells.get(i));
+                }
+            }
+            nested.putAll(inner.nested);
+        }
+        for (String path : wanted) {
+            int dot = path.indexOf('.');
+            String outer = dot < 0 ? null : nested.get(path.substring(0, dot));
+            if (outer != null && !names.contains(path)) {
+                put(path, JsonText.at(outer, path.substring(dot + 1)));
+            }
         }
     }
 
     boolean isFeature() {
+        return geometry || hasType("Feature");
+    }
+
+    boolean hasGeometry() {
         return geometry;
     }
 
-    static String text(JsonParser json) {
-        JsonToken token = json.currentToken();
-        if (token.isScalarValue()) {
-            return token == JsonToken.VALUE_NULL ? "" : json.getString();
+    boolean hasType(String type) {
+        int at = names.indexOf("type");
+        return at >= 0 && cells.get(at).equals(type);
+    }
+
+    private static JsonRecord members(JsonParser json) {
+        JsonRecord record = new JsonRecord();
+        while (json.nextToken() == JsonToken.PROPERTY_NAME) {
+            String name = json.currentName();
+            json.nextToken();
+            record.addPlain(name, json);
         }
-        StringWriter text = new StringWriter();
-        try (JsonGenerator copy = JsonReader.JSON.createGenerator(text)) {
-            copy.copyCurrentStructureExact(json);
+        return record;
+    }
+
+    private void addPlain(String name, JsonParser json) {
+        boolean structure = json.currentToken().isStructStart();
+        String text = JsonText.of(json);
+        put(name, text);
+        if (structure && fault == null && (text.startsWith("{") || text.startsWith("["))) {
+            nested.put(name, text);
         }
-        return text.toString();
     }
 
     private void addGeometry(JsonParser json) {
@@ -77,30 +111,13 @@ final class JsonRecord {
             fault = "the feature has no geometry";
             return;
         }
-        String type = "";
-        List<String> coordinates = new ArrayList<>();
-        while (json.nextToken() == JsonToken.PROPERTY_NAME) {
-            String name = json.currentName();
-            if (json.nextToken() == JsonToken.START_ARRAY && name.equals("coordinates")) {
-                while (json.nextToken() != JsonToken.END_ARRAY) {
-                    if (json.currentToken().isScalarValue() && coordinates.size() < 2) {
-                        coordinates.add(text(json));
-                    }
-                    json.skipChildren();
-                }
-            } else if (name.equals("type")) {
-                type = text(json);
-            } else {
-                json.skipChildren();
-            }
-        }
-        if (!type.equalsIgnoreCase("Point")) {
-            fault = "the geometry is a " + Columns.quote(type) + ", and only a Point can be an item";
-        } else if (coordinates.size() < 2) {
-            fault = "the Point needs a longitude and a latitude";
-        } else {
-            put(LON, coordinates.get(0));
-            put(LAT, coordinates.get(1));
+        Geometry shape = Geometry.read(json);
+        try {
+            Position position = shape.position();
+            put(LON, position.lon());
+            put(LAT, position.lat());
+        } catch (IllegalArgumentException e) {
+            fault = e.getMessage();
         }
     }
 
@@ -118,6 +135,7 @@ final class JsonRecord {
         if (at >= 0) {
             names.remove(at);
             cells.remove(at);
+            nested.remove(name);
         }
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param format null to go by the file's name, and then by its first character
  * @param encoding a byte-order mark overrides it
- * @param layer for rows that name none; null for the default layer
+ * @param layer for every row, unless {@code columns} chooses a layer column; null to go by the file
  * @param columns a column's name, or its number from 1, where the names do not tell; empty for no column
  * @param restAsValue whether the columns that are left over become the value, as a JSON object
  * @param verbatim whether to keep the apostrophes that stop a spreadsheet from running a cell

@@ -7,8 +7,10 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +30,9 @@ final class Rows {
     private static final int MAX_NOTES = 20;
 
     final ReadOptions options;
+    /** The options' columns. A layer that is given rules out a layer column that is not asked for. */
+    final Map<Field, String> chosen = new EnumMap<>(Field.class);
+
     private final Report report;
     private final Consumer<Row> sink;
     private final Set<Object> noted = new HashSet<>();
@@ -39,6 +44,10 @@ final class Rows {
         this.options = options;
         this.report = report;
         this.sink = sink;
+        chosen.putAll(options.columns());
+        if (options.layer() != null) {
+            chosen.putIfAbsent(Field.LAYER, "");
+        }
     }
 
     long bad() {
@@ -93,17 +102,19 @@ final class Rows {
                     () -> "left out: " + Columns.quote(rest)
                             + "; keep one with --value-column, or all with --rest-as-value");
         }
-        if (options.layer() != null && columns.has(Field.LAYER)) {
-            note(
-                    "layer",
-                    () -> "rows that name a layer keep it; --layer-column '' puts them all in "
-                            + Columns.quote(String.valueOf(options.layer())));
+        if (!options.columns().containsKey(Field.LAYER) && rest.stream().anyMatch("layer"::equalsIgnoreCase)) {
+            // No limit on notes may hide this one.
+            if (noted.add("layer")) {
+                report.note("every row goes in the layer " + Columns.quote(String.valueOf(options.layer()))
+                        + "; --layer-column layer keeps the layers that the file names");
+            }
         }
     }
 
     private Row toRow(long line, Columns columns, List<String> cells, boolean guarded) {
-        double lat = Coordinate.parse(Field.LAT, columns.get(Field.LAT, cells));
-        double lon = Coordinate.parse(Field.LON, columns.get(Field.LON, cells));
+        Position position = columns.position(cells);
+        double lat = Coordinate.parse(Field.LAT, position.lat());
+        double lon = Coordinate.parse(Field.LON, position.lon());
         if (Math.abs(lat) > 90 && Math.abs(lat) <= 180 && Math.abs(lon) <= 90) {
             throw new IllegalArgumentException(
                     "latitude must be from -90 to 90, not " + lat + "; are latitude and longitude swapped?");
@@ -112,7 +123,7 @@ final class Rows {
         if (layer.isEmpty()) {
             layer = Objects.requireNonNullElse(options.layer(), Item.DEFAULT_LAYER);
         }
-        String id = name(line, columns.get(Field.ID, cells), guarded);
+        String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
         return new Row(line, layer, id, lat, lon, value, Write.put(layer, id, lat, lon, value));
     }
@@ -124,7 +135,7 @@ final class Rows {
                     "spaces",
                     () -> "line " + line + ": the spaces around " + Columns.quote(cell) + " are kept in its name");
         }
-        return guarded && hasGuard(line, cell) ? cell.substring(1) : cell;
+        return guarded && hasGuard(line, cell) ? new String(Guard.remove(cell), UTF_8) : cell;
     }
 
     private byte[] value(long line, Columns columns, List<String> cells, boolean guarded) {

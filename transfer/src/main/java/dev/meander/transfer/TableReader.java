@@ -1,9 +1,11 @@
 package dev.meander.transfer;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 
@@ -12,32 +14,35 @@ final class TableReader {
     private TableReader() {}
 
     /** @param start the first part of what {@code text} gives */
-    static void read(String start, Reader text, Rows rows) {
-        Header header = Header.find(start, rows.options.columns());
+    static void read(String start, Reader text, Rows rows) throws IOException {
+        Header header = Header.find(start, rows.chosen);
         Columns columns;
         try {
-            columns = new Columns(header.names(), rows.options.columns());
+            columns = new Columns(header.names(), rows.chosen);
         } catch (BadFileException e) {
             throw new BadFileException("line " + Math.max(1, header.line()) + ": " + e.getMessage());
         }
-        if (!header.present()) {
+        if (header.present() && Ints.tryParse(rows.chosen.getOrDefault(Field.LAT, "")) != null) {
+            rows.note("header", () -> "line " + header.line() + " is taken for the header");
+        } else if (!header.present()) {
             rows.note("header", () -> "there is no header; the columns are taken as " + Columns.quote(columns.names));
         }
-        boolean padded = header.padded();
-        Iterator<CsvRecord> records = Header.parser(header.separator())
-                .trimWhitespacesAroundQuotes(padded)
-                .ofCsvRecord(text)
-                .iterator();
+        boolean padded = header.isPadded(start);
+        boolean spacedQuotes = padded || start.contains(header.separator() + " \"");
+        Iterator<TableRecord> records = TableRecord.read(text, header.separator(), spacedQuotes, columns::isRow);
         try {
             while (records.hasNext()) {
-                CsvRecord record = records.next();
-                long line = record.getStartingLineNumber();
-                List<String> cells = record.getFields();
+                TableRecord record = records.next();
+                long line = record.line();
+                List<String> cells = record.cells();
                 if (isBlank(cells, 0) || cells.equals(header.names())) {
                     continue;
                 }
+                if (line == header.line() && header.present()) {
+                    continue;
+                }
                 if (line <= header.line()) {
-                    rows.note("title", () -> "the text above line " + header.line() + " is taken for a title");
+                    rows.note("title", () -> "the text at line " + line + " is taken for a title");
                 } else if (fits(line, cells, columns, rows)) {
                     rows.accept(
                             line,
@@ -46,6 +51,8 @@ final class TableReader {
                             true);
                 }
             }
+        } catch (UncheckedIOException e) {
+            throw new IOException(Throwables.getRootCause(e).getMessage(), e);
         } catch (CsvParseException e) {
             Throwable cause = Throwables.getRootCause(e);
             throw new BadFileException(e.getMessage() + (e.getCause() == null ? "" : ": " + cause.getMessage())

@@ -87,6 +87,24 @@ class RoundTripTest {
                 """);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CSV", "TSV"})
+    void aFormulaBehindAnotherSeparatorIsQuoted(Format format) throws IOException {
+        for (String value : List.of("x;=1+1;", "x,@a", "x\t+a", "x| -a")) {
+            assertThat(export(format, List.of(new Item("l", "a", 1, 2, value.getBytes(UTF_8), 0))))
+                    .asString(UTF_8)
+                    .endsWith('"' + value + "\"\n");
+        }
+    }
+
+    @Test
+    void rowsInsideACellStayInsideIt() throws IOException {
+        String rows = "x\ta\t1\t2\tv\nx\tb\t3\t4\tv\n";
+        byte[] file = export(Format.TSV, List.of(new Item(rows, rows, 1, 2, rows.getBytes(UTF_8), 0)));
+        assertThat(Reading.of("a.tsv", file, ReadOptions.DEFAULTS).items())
+                .containsExactly(rows + "/" + rows + " 1.0 2.0 " + rows);
+    }
+
     private static String text(Random random, int least) {
         StringBuilder text = new StringBuilder();
         for (int n = random.nextInt(least, 5); n > 0; n--) {

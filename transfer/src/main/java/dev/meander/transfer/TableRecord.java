@@ -1,0 +1,37 @@
+package dev.meander.transfer;
+
+import com.google.common.collect.Iterators;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.Reader;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The cells of one row of a table.
+ *
+ * @param line where it starts, from 1
+ */
+record TableRecord(long line, List<String> cells) {
+    /**
+     * @param spacedQuotes whether spaces may stand between a separator and a quoted cell
+     * @param isRow see {@link TsvRecords}
+     */
+    static Iterator<TableRecord> read(
+            Reader text, char separator, boolean spacedQuotes, Predicate<List<String>> isRow) {
+        if (separator == '\t') {
+            return new TsvRecords(text, isRow);
+        }
+        return Iterators.transform(
+                CsvReader.builder()
+                        .fieldSeparator(separator)
+                        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                        .allowUnclosedQuote(false)
+                        .trimWhitespacesAroundQuotes(spacedQuotes)
+                        .ofCsvRecord(text)
+                        .iterator(),
+                record -> new TableRecord(record.getStartingLineNumber(), record.getFields()));
+    }
+}

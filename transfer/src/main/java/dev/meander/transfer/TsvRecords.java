@@ -1,0 +1,125 @@
+package dev.meander.transfer;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.AbstractIterator;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits tab-separated text into records. Spreadsheets quote such cells as in CSV, while databases and the format's
+ * definition know no quotes, and a file does not say which it is. So a cell counts as quoted only if its closing quote
+ * ends a cell, and the quotes do not enclose the separators of what would otherwise be a good row.
+ */
+final class TsvRecords extends AbstractIterator<TableRecord> {
+    private static final Splitter TABS = Splitter.on('\t');
+    /** Several times the largest value. */
+    private static final int MAX_RECORD_CHARS = 16 << 20;
+
+    private final Reader text;
+    private final Predicate<List<String>> isRow;
+    private final char[] block = new char[1 << 16];
+    /** Text that has been read. The current record starts at {@link #start}. */
+    private final StringBuilder ahead = new StringBuilder();
+
+    private int start;
+    private long line = 1;
+
+    /** @param isRow whether these cells are a whole row with a position */
+    TsvRecords(Reader text, Predicate<List<String>> isRow) {
+        this.text = text;
+        this.isRow = isRow;
+    }
+
+    @Override
+    protected @Nullable TableRecord computeNext() {
+        if (start >= block.length) {
+            ahead.delete(0, start);
+            start = 0;
+        }
+        if (charAt(start) < 0) {
+            return endOfData();
+        }
+        long firstLine = line;
+        List<String> cells = new ArrayList<>();
+        int end = start - 1;
+        do {
+            int from = end + 1;
+            end = charAt(from) == '"' ? quotedEnd(from, cells.isEmpty()) : -1;
+            if (end >= 0) {
+                String quoted = ahead.substring(from, end);
+                line += quoted.lines().count() - 1;
+                cells.add(quoted.substring(1, quoted.length() - 1).replace("\"\"", "\""));
+            } else {
+                end = from;
+                while (!endsCell(charAt(end))) {
+                    end++;
+                }
+                cells.add(ahead.substring(from, end));
+            }
+        } while (charAt(end) == '\t');
+        start = end + (charAt(end) == '\r' && charAt(end + 1) == '\n' ? 2 : 1);
+        line++;
+        return new TableRecord(firstLine, cells);
+    }
+
+    /** The position after the closing quote, or -1 if the quote at {@code open} is only text. */
+    private int quotedEnd(int open, boolean firstCell) {
+        boolean holdsTab = false;
+        for (int at = open + 1; ; at++) {
+            int next = charAt(at);
+            if (next < 0) {
+                return -1;
+            } else if (next == '"' && charAt(++at) != '"') {
+                return endsCell(charAt(at)) && !(holdsTab && isRowAt(start)) ? at : -1;
+            } else if (endsLine(next) && (holdsTab || !firstCell) && isRowAt(at + 1)) {
+                // A first cell's last line is always followed by a whole row's cells, so there it proves nothing.
+                return -1;
+            }
+            holdsTab |= next == '\t';
+        }
+    }
+
+    private boolean isRowAt(int from) {
+        int end = from;
+        while (!endsLine(charAt(end))) {
+            end++;
+        }
+        return isRow.test(TABS.splitToList(ahead.substring(from, end)));
+    }
+
+    private static boolean endsCell(int next) {
+        return next == '\t' || endsLine(next);
+    }
+
+    private static boolean endsLine(int next) {
+        return next < 0 || next == '\n' || next == '\r';
+    }
+
+    /** -1 past the end of the text. */
+    private int charAt(int position) {
+        return position < ahead.length() || readTo(position) ? ahead.charAt(position) : -1;
+    }
+
+    private boolean readTo(int position) {
+        if (position - start > MAX_RECORD_CHARS) {
+            throw new BadFileException("line " + line + ": the row does not end; is a quote left open?");
+        }
+        try {
+            while (position >= ahead.length()) {
+                int count = text.read(block);
+                if (count < 0) {
+                    return false;
+                }
+                ahead.append(block, 0, count);
+            }
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.meander.transfer;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Writes a file so that a failure or a power cut leaves either the previous one or all of the new one. */
+public final class WholeFile {
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+    /** Writes a file's bytes, and leaves the stream open. */
+    public interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    private WholeFile() {}
+
+    /** A file that is replaced keeps its mode and group, and a symbolic link to it stays a link. */
+    public static void write(Path file, Content content) throws IOException {
+        boolean replaces = Files.exists(file);
+        Path target = replaces ? file.toRealPath() : file.toAbsolutePath();
+        Path partial = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
+        Files.deleteIfExists(partial);
+        partial.toFile().deleteOnExit();
+        try (FileChannel out = replaces
+                ? FileChannel.open(partial, Set.of(CREATE_NEW, WRITE), OWNER_ONLY)
+                : FileChannel.open(partial, CREATE_NEW, WRITE)) {
+            if (replaces) {
+                copyAccess(target, partial);
+            }
+            content.writeTo(Channels.newOutputStream(out));
+            out.force(true);
+            Files.move(partial, target, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+        try (FileChannel folder = FileChannel.open(target.resolveSibling("."))) {
+            folder.force(true);
+        }
+    }
+
+    private static void copyAccess(Path from, Path to) throws IOException {
+        PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
+        Set<PosixFilePermission> mode = new HashSet<>(old.permissions());
+        try {
+            Files.getFileAttributeView(to, PosixFileAttributeView.class).setGroup(old.group());
+        } catch (FileSystemException notOurGroup) {
+            // Another group must not gain what that one had.
+            mode.removeAll(PosixFilePermissions.fromString("---rwx---"));
+        }
+        Files.setPosixFilePermissions(to, mode);
+    }
+}
