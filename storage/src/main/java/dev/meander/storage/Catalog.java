@@ -30,10 +30,6 @@ final class Catalog implements AutoCloseable {
     private static final byte COMMIT = 1;
     private static final byte RECORD = 2;
 
-    /** Failures that say nothing against the files. Calling them damage would have a sound node rebuilt. */
-    private static final List<String> ENVIRONMENT =
-            List.of("Too many open files", "Permission denied", "Read-only file system", "Cannot allocate memory");
-
     /** The store at one moment. Runs go from oldest to newest. */
     record Commit(long sequence, Checkpoint checkpoint, List<Long> runs) {
         static final Commit FIRST = new Commit(0, Checkpoint.EMPTY, List.of());
@@ -193,7 +189,7 @@ final class Catalog implements AutoCloseable {
         if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
             return new IOException(Space.FULL, e);
         }
-        if (Space.meansFull(message) || ENVIRONMENT.stream().anyMatch(message::contains)) {
+        if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
             return new IOException(message, e);
         }
         throw new DamagedDiskException(message, e);

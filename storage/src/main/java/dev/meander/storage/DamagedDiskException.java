@@ -1,6 +1,9 @@
 package dev.meander.storage;
 
-/** The folder has lost something that it once held safely. Set it aside, and let peers rebuild the node. */
+/**
+ * Bytes that were read have failed their checksum, or contradict others that have passed theirs. A file that is missing
+ * or cannot be read is not damaged: the cause may pass, and may have struck every server at once.
+ */
 public final class DamagedDiskException extends RuntimeException {
     public DamagedDiskException(String message) {
         super(message);

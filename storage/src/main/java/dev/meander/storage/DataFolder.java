@@ -26,7 +26,6 @@ final class DataFolder implements AutoCloseable {
     static final String RUNS = "runs";
 
     private static final String FORMAT = "format";
-    private static final String CONDEMNED = "damaged";
     private static final Pattern FORMAT_LINE = Pattern.compile("meander data format ([0-9]{1,9}) .*\n");
 
     /** A process loses its lock on a file by closing any descriptor of it, so it must not even try a second time. */
@@ -79,7 +78,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     void createIfAbsent(Initializer initializer) throws IOException {
-        if (Files.notExists(data())) {
+        if (!Presence.exists(data())) {
             create(initializer);
         }
         // Also for old data, whose maker may have been killed just before this.
@@ -100,32 +99,18 @@ final class DataFolder implements AutoCloseable {
         Files.move(unfinished, data(), ATOMIC_MOVE);
     }
 
-    /** Throws unless the data is of this version and has never been found damaged. */
+    /** Throws unless the data is of this version. */
     void verify() throws IOException {
         Path format = data().resolve(FORMAT);
-        String line = Files.exists(format) ? Files.readString(format, ISO_8859_1) : "";
+        String line = Files.readString(format, ISO_8859_1);
         Matcher parts = FORMAT_LINE.matcher(line);
         int version = parts.matches() ? Integer.parseInt(parts.group(1)) : VERSION;
         if (!line.equals(formatLine(version))) {
-            throw new DamagedDiskException(format + " is missing or damaged");
+            throw new DamagedDiskException(format + " is damaged");
         }
         if (version != VERSION) {
             throw new IOException("the data folder " + dir + " has format version " + version
                     + ", and this Meander reads only version " + VERSION + "; run the release that wrote it");
-        }
-        Path condemned = data().resolve(CONDEMNED);
-        if (Files.exists(condemned)) {
-            throw new DamagedDiskException("an earlier run failed: " + Files.readString(condemned, ISO_8859_1));
-        }
-    }
-
-    /** Keeps later runs from trusting the data. A failing disk may not take even this, so recovery does not need it. */
-    void condemn(DamagedDiskException damage) {
-        try {
-            Files.writeString(data().resolve(CONDEMNED), String.valueOf(damage.getMessage()), CREATE, WRITE, SYNC);
-            Sync.directory(data());
-        } catch (IOException | RuntimeException e) {
-            damage.addSuppressed(e);
         }
     }
 

@@ -79,8 +79,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     /**
      * Locks the folder, making it if need be, and reads it back. Waits if the disk is too full for that.
      *
-     * @param onFailure called at most once, on a disk thread; given a {@link DamagedDiskException} if the folder can
-     *     no longer be trusted, in which case opening it again throws one too
+     * @param onFailure called at most once, on a disk thread; given a {@link DamagedDiskException} only if stored bytes
+     *     have failed their checksum
      * @throws IOException if the folder is in use, of another format version, or cannot be reached
      * @throws DamagedDiskException if it has lost anything that was safe
      */
@@ -94,13 +94,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         Closer resources = Closer.create();
         resources.register(folder::close);
         try {
-            FileDisk disk = new FileDisk(resources, folder, new Reporter(loop, folder, onFailure), medium);
+            FileDisk disk = new FileDisk(resources, folder, new Reporter(loop, onFailure), medium);
             disk.start();
             return disk;
         } catch (IOException | RuntimeException e) {
-            if (e instanceof DamagedDiskException damage) {
-                folder.condemn(damage);
-            }
             resources.close();
             throw e;
         }

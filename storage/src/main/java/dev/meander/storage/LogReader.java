@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>old, with no later group beyond it: the end. Its group, if one was begun, was never synced;
  *   <li>old, with a later group beyond it: a synced write that the disk has lost;
- *   <li>invalid, or in a missing file: damage.
+ *   <li>invalid: damage.
  * </ul>
  */
 final class LogReader {
@@ -60,7 +60,7 @@ final class LogReader {
         for (long position = start; bytes.size() < length; position++) {
             ByteBuffer sector = input.sector(position);
             if (sector == null) {
-                throw damaged(position, "its segment file is missing");
+                throw new IOException("the log's segment file for sector " + position + " is missing");
             }
             Sector.State state = Sector.state(sector, position);
             if (state == Sector.State.OLD) {

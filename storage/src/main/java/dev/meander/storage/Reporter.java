@@ -17,13 +17,11 @@ final class Reporter {
     }
 
     private final Executor loop;
-    private final DataFolder folder;
     private final Consumer<Throwable> onFailure;
     private final AtomicBoolean stopped = new AtomicBoolean();
 
-    Reporter(Executor loop, DataFolder folder, Consumer<Throwable> onFailure) {
+    Reporter(Executor loop, Consumer<Throwable> onFailure) {
         this.loop = loop;
-        this.folder = folder;
         this.onFailure = onFailure;
     }
 
@@ -48,11 +46,7 @@ final class Reporter {
                 work.run();
             }
         } catch (Throwable failure) {
-            boolean first = !stopped.getAndSet(true);
-            if (failure instanceof DamagedDiskException damage) {
-                folder.condemn(damage);
-            }
-            if (first) {
+            if (!stopped.getAndSet(true)) {
                 onFailure.accept(failure);
             }
         }

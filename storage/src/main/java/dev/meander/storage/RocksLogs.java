@@ -24,9 +24,6 @@ final class RocksLogs {
     private RocksLogs() {}
 
     static void check(Path dir) throws IOException {
-        if (Files.notExists(dir)) {
-            throw new DamagedDiskException(dir + " is missing");
-        }
         try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, "{MANIFEST-*,*.log}")) {
             for (Path file : files) {
                 if (firstBadType(Files.readAllBytes(file)) > LAST_PLAIN_TYPE) {

@@ -2,11 +2,10 @@ package dev.meander.storage;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,9 +67,6 @@ final class Run implements AutoCloseable {
 
     static Run open(Path dir, long id) throws IOException {
         Path path = path(dir, id);
-        if (Files.notExists(path)) {
-            throw new DamagedDiskException(path + " is missing");
-        }
         FileChannel file = FileChannel.open(path);
         try {
             return new Run(path, file, id);
@@ -145,11 +141,11 @@ final class Run implements AutoCloseable {
         try {
             while (into.hasRemaining()) {
                 if (file.read(into, offset + into.position()) < 0) {
-                    throw new EOFException("it is cut short");
+                    throw damaged("it is cut short");
                 }
             }
         } catch (IOException e) {
-            throw new DamagedDiskException(path + " cannot be read: " + e.getMessage(), e);
+            throw new UncheckedIOException(path + " cannot be read: " + e.getMessage(), e);
         }
     }
 

@@ -79,7 +79,7 @@ final class RunWriter implements AutoCloseable {
         rest.putInt(Run.checksum(rest.array(), rest.position()));
         write(rest.array(), rest.capacity());
         drain();
-        Sync.DATA.unlessFull(file, path);
+        Sync.DATA.sync(file);
         Sync.directory(dir);
         finished = true;
         return Run.open(dir, id);
@@ -115,7 +115,7 @@ final class RunWriter implements AutoCloseable {
             if (!out.hasRemaining()) {
                 drain();
                 if (length % SYNC_BYTES == 0) {
-                    Sync.DATA.unlessFull(file, path);
+                    Sync.DATA.sync(file);
                 }
             }
         }

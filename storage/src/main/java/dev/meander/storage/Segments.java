@@ -44,17 +44,17 @@ final class Segments implements AutoCloseable {
     private long cachedNumber = -1;
 
     /** Takes the segments from the one that holds {@code start} on. */
-    Segments(Path dir, Medium medium, long start) {
+    Segments(Path dir, Medium medium, long start) throws IOException {
         this.dir = dir;
         this.medium = medium;
         this.sectors = medium.segmentSectors;
         long newest = start / sectors - 1;
         first = newest + 1;
-        while (Files.exists(file(newest + 1))) {
+        while (Presence.exists(file(newest + 1))) {
             newest++;
         }
         last = newest;
-        while (Files.exists(file(first - 1))) {
+        while (Presence.exists(file(first - 1))) {
             first--;
         }
     }
@@ -115,9 +115,9 @@ final class Segments implements AutoCloseable {
     }
 
     /** Makes all that was written safe. */
-    void sync() {
+    void sync() throws IOException {
         if (open != null) {
-            medium.sync.orCondemn(open, file(openNumber));
+            medium.sync.sync(open);
         }
     }
 
@@ -158,7 +158,7 @@ final class Segments implements AutoCloseable {
                     int count = (int) Math.min(blanks.capacity() - from, segmentBytes() - file.position());
                     file.write(blanks.slice(from, count));
                 }
-                Sync.DATA.unlessFull(file, unfinished);
+                Sync.DATA.sync(file);
             }
             addLast(unfinished);
         } finally {

@@ -64,9 +64,6 @@ final class Store implements AutoCloseable {
             runs.add(Run.open(dir, id));
             lastRun = Math.max(lastRun, id);
         }
-        if (Files.notExists(dir)) {
-            throw new DamagedDiskException(dir + " is missing");
-        }
         List<Path> live = ids.stream().map(id -> Run.path(dir, id)).toList();
         try (Stream<Path> files = Files.list(dir)) {
             for (Path stray : files.filter(file -> !live.contains(file)).toList()) {

@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A sync. After one fails the kernel calls the pages clean, so trying it again would prove nothing. */
+/**
+ * A sync. After one fails the kernel calls the pages clean, so trying it again would prove nothing: the disk stops,
+ * unless the file is new and can be written again from its start.
+ */
 interface Sync {
     /** fdatasync, which also covers a file's length. */
     Sync DATA = file -> file.force(false);
@@ -14,33 +17,8 @@ interface Sync {
     void sync(FileChannel file) throws IOException;
 
     static void directory(Path dir) throws IOException {
-        Sync all = file -> file.force(true);
         try (FileChannel entries = FileChannel.open(dir, READ)) {
-            all.orCondemn(entries, dir);
+            entries.force(true);
         }
-    }
-
-    default void orCondemn(FileChannel file, Path path) {
-        try {
-            sync(file);
-        } catch (IOException e) {
-            throw failed(path, e);
-        }
-    }
-
-    /** For a new file, which after a lack of space is thrown away and written again. */
-    default void unlessFull(FileChannel file, Path path) throws IOException {
-        try {
-            sync(file);
-        } catch (IOException e) {
-            if (Space.meansFull(e.getMessage())) {
-                throw e;
-            }
-            throw failed(path, e);
-        }
-    }
-
-    private static DamagedDiskException failed(Path path, IOException cause) {
-        return new DamagedDiskException("syncing " + path + " failed: " + cause.getMessage(), cause);
     }
 }

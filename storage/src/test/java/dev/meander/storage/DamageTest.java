@@ -107,6 +107,28 @@ class DamageTest {
         assertThat(dir.resolve("data/runs").toFile().list()).hasSize(2);
     }
 
+    /** A link to itself fails as a file does that the user may not read, and does so for root too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "format", "log", "log/0000000000.log", "runs", "runs/1.run", "catalog"})
+    void aFileThatIsMissingOrCannotBeReadIsNoDamage(String name) throws IOException {
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            driver.checkpoint(model.changes(100));
+            driver.append(model.batch(10));
+        }
+        Path file = dir.resolve("data").resolve(name);
+        Path away = Files.move(file, copy.resolve("away"));
+        if (!name.isEmpty()) {
+            assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).isInstanceOf(IOException.class);
+        }
+        Files.createSymbolicLink(file, file);
+        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).isInstanceOf(IOException.class);
+        Files.delete(file);
+        Files.move(away, file);
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            model.checkRecovery(driver);
+        }
+    }
+
     @Test
     void damageFoundWhileRunningStopsTheDiskForGood() throws IOException {
         try (Driver driver = new Driver(dir, Driver.SMALL)) {
@@ -117,7 +139,6 @@ class DamageTest {
             assertThatThrownBy(() -> driver.read(Span.ALL)).isInstanceOf(DamagedDiskException.class);
             assertThatThrownBy(() -> driver.append(new byte[1])).isInstanceOf(DamagedDiskException.class);
         }
-        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).hasMessageContaining("wrong checksum");
     }
 
     @Test
@@ -141,7 +162,7 @@ class DamageTest {
     }
 
     @Test
-    void afterAFailedSyncNothingIsAcknowledgedEvenAfterARestart() throws IOException {
+    void aFailedSyncStopsTheDiskAndIsNoDamage() throws IOException {
         AtomicBoolean failOnce = new AtomicBoolean();
         AtomicInteger acknowledged = new AtomicInteger();
         Segments.Medium flaky = new Segments.Medium(8, file -> {
@@ -160,11 +181,11 @@ class DamageTest {
             driver.runUntil(() -> acknowledged.get() > 0, Duration.ofMillis(300));
             assertThat(acknowledged).hasValue(0);
             assertThat(driver.disk.syncedBatches()).isEqualTo(1);
-            assertThat(driver.failures).singleElement().isInstanceOf(DamagedDiskException.class);
+            assertThat(driver.failures).singleElement().isInstanceOf(IOException.class);
         }
-        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL))
-                .isInstanceOf(DamagedDiskException.class)
-                .hasMessageContaining("Input/output error");
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            assertThat(driver.recovered.batches()).startsWith(model.batches.getFirst());
+        }
     }
 
     /** The process may die between a failed sync and recording it, leaving clean pages that the disk never got. */
@@ -195,7 +216,9 @@ class DamageTest {
             harmless++;
         } catch (DamagedDiskException expected) {
             detected++;
-        } catch (AssertionError | IOException | RuntimeException e) {
+        } catch (IOException refused) {
+            detected++;
+        } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(name + " with " + (content == null ? "no" : content.length) + " bytes", e);
         }
     }

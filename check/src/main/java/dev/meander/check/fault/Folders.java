@@ -27,19 +27,18 @@ public final class Folders {
     /** Harms every file of the log, the runs or the catalog in one way, and says how. */
     static String damage(Path folder, RandomGenerator random) throws IOException {
         String part = List.of("log", "runs", "catalog").get(random.nextInt(3));
-        String harm = List.of("flipped bits", "cut files", "missing files").get(random.nextInt(3));
+        String harm = List.of("flipped bits", "cut files").get(random.nextInt(2));
         for (Path path : walk(folder.resolve("data").resolve(part))) {
             if (!Files.isRegularFile(path) || Files.size(path) == 0) {
                 continue;
             }
             switch (harm) {
                 case "flipped bits" -> flipBits(path, random);
-                case "cut files" -> {
+                default -> {
                     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
                         file.setLength(random.nextLong(file.length()));
                     }
                 }
-                default -> Files.delete(path);
             }
         }
         return harm + " in " + part;

@@ -1,0 +1,19 @@
+package dev.meander.storage;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/** Whether a file exists. {@code Files.exists} also says no when it cannot tell, as in a folder that it may not read. */
+final class Presence {
+    private Presence() {}
+
+    static boolean exists(Path path) throws IOException {
+        try {
+            path.getFileSystem().provider().checkAccess(path);
+            return true;
+        } catch (NoSuchFileException absent) {
+            return false;
+        }
+    }
+}
