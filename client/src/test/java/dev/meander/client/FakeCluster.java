@@ -10,6 +10,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
@@ -185,6 +186,11 @@ final class FakeCluster implements Network {
         @Override
         public boolean writable() {
             return true;
+        }
+
+        @Override
+        public RemoteClock remoteClock() {
+            return new RemoteClock();
         }
 
         @Override

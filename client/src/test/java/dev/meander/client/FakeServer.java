@@ -83,6 +83,8 @@ final class FakeServer {
                 ? null
                 : reply.setCall(request.getCall())
                         .setClock(cluster.clockMicros())
+                        .setClockId(id + 1)
+                        .setNanos(cluster.loop.nanos())
                         .build();
     }
 

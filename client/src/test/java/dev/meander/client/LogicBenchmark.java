@@ -7,6 +7,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WriteReply;
@@ -157,6 +158,11 @@ final class LogicBenchmark implements Network {
             @Override
             public boolean writable() {
                 return true;
+            }
+
+            @Override
+            public RemoteClock remoteClock() {
+                return new RemoteClock();
             }
 
             @Override

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.net.FrameReader.BadFrameException;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Greeting;
@@ -52,6 +53,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private final @Nullable Listener listener;
     private final boolean forReads;
     private final boolean accepted;
+    private final RemoteClock remoteClock = new RemoteClock();
     private final FrameReader reader = new FrameReader();
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
     private State state = State.GREETING;
@@ -106,6 +108,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     @Override
     public boolean writable() {
         return state == State.OPEN && requireNonNull(channel).isWritable();
+    }
+
+    @Override
+    public RemoteClock remoteClock() {
+        return remoteClock;
     }
 
     @Override

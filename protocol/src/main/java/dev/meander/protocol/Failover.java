@@ -11,9 +11,6 @@ public record Failover(int electionMs, int leaseMs) {
     /** For a process that has yet to hear from its cluster. */
     public static final Failover UNKNOWN = new Failover(1000, 0);
 
-    /** Monotonic clocks may differ in rate by this much. */
-    public static final double DRIFT = 1.05;
-
     /** For the messages and syncs that follow each timer, on a loaded server. */
     private static final long SLACK_NANOS = 1_000_000_000L;
 
@@ -24,7 +21,7 @@ public record Failover(int electionMs, int leaseMs) {
 
     /** Longer than a range keeps a write waiting. An election and a dead reader's lease run side by side. */
     public long stallNanos() {
-        return Math.max(electionNanos(), (long) (leaseMs * 1e6 * DRIFT) + SLACK_NANOS) + SLACK_NANOS;
+        return Math.max(electionNanos(), (long) (leaseMs * 1e6 * Clocks.DRIFT) + SLACK_NANOS) + SLACK_NANOS;
     }
 
     /** After this long a home stops waiting for a change's ground, and says that the outcome is in doubt. */

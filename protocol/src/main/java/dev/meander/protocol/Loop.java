@@ -10,8 +10,13 @@ import java.util.random.RandomGenerator;
  * threads.
  */
 public interface Loop extends Executor {
-    /** Monotonic, and keeps running while the process is paused. Never negative. */
+    /** Monotonic and never negative. It runs while the process is paused, but may stop while the whole machine is. */
     long nanos();
+
+    /** Equal for all loops whose clocks would stop together, and never 0. */
+    default int machine() {
+        return Clocks.thisMachine();
+    }
 
     /** May jump either way: nothing's safety may rest on it. */
     long wallMicros();

@@ -72,7 +72,7 @@ public final class Simulation {
         // The founder must get its first write onto its disk, for nobody will tell it to found the cluster again.
         world.runFor(SECONDS);
         for (int i = 0; i < profile.clients(); i++) {
-            cluster.addClient(options -> bend(options, calm));
+            cluster.addClient(options -> bend(options, calm), world.chance(0.2) ? world.pick(cluster.machines) : null);
         }
         if (calm) {
             forbidFailures();

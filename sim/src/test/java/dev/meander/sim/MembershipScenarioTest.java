@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.server.cluster.ClusterService;
@@ -313,6 +314,11 @@ class MembershipScenarioTest {
     }
 
     private record Caller(Link.Access access, List<Message> got) implements Link {
+        @Override
+        public RemoteClock remoteClock() {
+            return new RemoteClock();
+        }
+
         @Override
         public void send(Message message) {
             got.add(message);

@@ -22,6 +22,7 @@ public final class Cluster {
     public final ClusterMap map = new ClusterMap(0);
     public final Alarms alarms;
     public final Peers peers;
+    public final KeepAlive keepAlive;
     public final Replicas replicas;
     public final MapFeed feed;
     public final Outages outages;
@@ -43,6 +44,7 @@ public final class Cluster {
         outages = new Outages(loop, map);
         throttle = new Throttle(loop);
         peers = new Peers(loop, calls, hedgeDelay);
+        keepAlive = new KeepAlive(loop, peers);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, map, peers, seeds);
     }
@@ -53,6 +55,7 @@ public final class Cluster {
 
     public void close() {
         feed.close();
+        keepAlive.close();
         calls.close();
     }
 

@@ -1,7 +1,9 @@
 package dev.meander.client.routing;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Members;
+import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
 import java.util.LinkedHashMap;
@@ -28,6 +30,21 @@ public final class Peer {
     long heardNanos = NEVER;
     long pingedNanos = NEVER;
     boolean pinging;
+
+    /** Null until it has answered a read or a ping, and for a server whose clock would stop together with this one. */
+    @Nullable
+    RemoteClock clock;
+
+    private int clockId;
+
+    /** When it was last sent a reading of this process's clock. */
+    long stampedNanos = NEVER;
+
+    /** For {@link KeepAlive}: when a read was last noted here, and until when the link is kept fresh. */
+    long readNanos = NEVER;
+
+    long keptUntilNanos;
+
     /** Its last call failed in transit, and nothing has been heard since. */
     boolean failed;
 
@@ -98,6 +115,37 @@ public final class Peer {
         double weight = FADE_NANOS / (FADE_NANOS + now - observedNanos);
         double nanos = Math.max(weight * latencyNanos, (double) silenceNanos(now));
         return (nanos + 500_000) * (1 + owed / 8.0) * (1 + weight * load / 50);
+    }
+
+    /** Takes in the reading that the server's reply carries. A restart gives it a new clock. */
+    void observeClock(Message reply, long now) {
+        if (reply.getClockId() != clockId) {
+            clockId = reply.getClockId();
+            clock = clockId == 0 ? null : new RemoteClock();
+        }
+        if (clock != null) {
+            clock.observe(reply.getNanos(), now);
+        }
+    }
+
+    /** Whether the reply carries a reading of {@link #clock}. */
+    boolean isTimeOf(Message reply) {
+        return clockId != 0 && reply.getClockId() == clockId;
+    }
+
+    /** Whether it is on this machine and its peers are not. It must then renew its lease for each read. */
+    boolean isBeside() {
+        return observedNanos != NEVER && clock == null;
+    }
+
+    /** Whether its clock can time a query that began then. */
+    public boolean hasClockBefore(long nanos) {
+        return clock != null && clock.leastAt(nanos) != RemoteClock.UNKNOWN;
+    }
+
+    /** The age of the latest reading of its clock, or 0 if there is none. */
+    public long clockAgeNanos(long now) {
+        return clock == null ? 0 : now - clock.observedNanos();
     }
 
     void owe(long now) {

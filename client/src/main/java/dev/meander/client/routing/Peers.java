@@ -11,6 +11,7 @@ import dev.meander.wire.Server;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls to servers, and what their replies teach: who is healthy, and the version clock. */
@@ -48,12 +49,17 @@ public final class Peers {
     public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
         long sent = loop.nanos();
         peer.owe(sent);
+        peer.stampedNanos = sent;
+        request.setNanos(sent).setMachine(loop.machine());
         if (timed && !request.hasPing() && peer.gathered++ == 0) {
             loop.execute(() -> peer.gathered = 0);
         }
         send(peer, request, timeoutNanos, reply -> {
             long now = loop.nanos();
             peer.settle();
+            if (!isLost(reply) && peer.relay == null) {
+                peer.observeClock(reply, now);
+            }
             heard(peer, reply, now);
             if (timed && !reply.hasFailure()) {
                 peer.observe(now - sent, slowNanos(), now);
@@ -82,9 +88,16 @@ public final class Peers {
         if (!peer.pinging && now - peer.pingedNanos >= Math.min(gap, WATCH_NANOS)) {
             peer.pinging = true;
             peer.pingedNanos = now;
-            Message.Builder ping = Message.newBuilder().setPing(Ping.getDefaultInstance());
-            read(peer, ping, PING_TIMEOUT_NANOS, true, reply -> peer.pinging = false);
+            ping(peer, reply -> peer.pinging = false);
         }
+    }
+
+    void ping(Peer peer, Consumer<Message> onReply) {
+        read(peer, Message.newBuilder().setPing(Ping.getDefaultInstance()), PING_TIMEOUT_NANOS, true, onReply);
+    }
+
+    Stream<Peer> all() {
+        return byNode.values().stream();
     }
 
     /** Called while a slow call is in flight, to tell a server that is at work from one that has frozen. */

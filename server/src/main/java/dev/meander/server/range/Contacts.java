@@ -1,5 +1,6 @@
 package dev.meander.server.range;
 
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Raft;
@@ -109,7 +110,7 @@ final class Contacts {
                     heard(message);
                 }
             }
-            case VOTE_REPLY -> back(now() - (long) (message.getUnbackedNanos() / Grants.DRIFT));
+            case VOTE_REPLY -> back(now() - (long) (message.getUnbackedNanos() / Clocks.DRIFT));
             default -> {}
         }
     }

@@ -1,5 +1,6 @@
 package dev.meander.server.range;
 
+import static dev.meander.protocol.Clocks.DRIFT;
 import static dev.meander.server.base.Counters.Event.LEASES_WAITED_OUT;
 import static dev.meander.server.base.Counters.Event.READERS_DROPPED;
 

@@ -31,6 +31,11 @@ final class Lease {
         endNanos = 0;
     }
 
+    /** By this server's clock; 0 if it holds none. */
+    long endNanos() {
+        return endNanos;
+    }
+
     long remainingNanos(long nowNanos) {
         return endNanos - nowNanos;
     }

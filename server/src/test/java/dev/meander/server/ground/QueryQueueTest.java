@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.RemoteClock;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -133,6 +134,11 @@ class QueryQueueTest {
         @Override
         public boolean writable() {
             return true;
+        }
+
+        @Override
+        public RemoteClock remoteClock() {
+            return new RemoteClock();
         }
 
         @Override

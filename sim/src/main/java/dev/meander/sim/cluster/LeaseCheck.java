@@ -2,14 +2,18 @@ package dev.meander.sim.cluster;
 
 import static dev.meander.sim.world.World.MILLIS;
 
+import dev.meander.protocol.Clocks;
+import dev.meander.server.config.Setting;
 import dev.meander.server.range.Replica;
 import dev.meander.sim.world.Violation;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Looks into all servers at once, so that a wrong lease is caught even if no query comes to use it. A replica that may
  * answer must have applied all that any other knows to be complete, and no part of its span may have begun a log of its
- * own.
+ * own. A machine whose clock has just stood still is excused: there, only a caller's clock can tell.
  */
 public final class LeaseCheck {
     private static final long EVERY_NANOS = 70 * MILLIS;
@@ -17,6 +21,8 @@ public final class LeaseCheck {
     private static final long BIRTH_INDEX = 1;
 
     private final SimCluster cluster;
+    private final Map<Machine, Long> missedNanos = new HashMap<>();
+    private final Map<Machine, Long> excusedUntil = new HashMap<>();
     private boolean stopped;
 
     public LeaseCheck(SimCluster cluster) {
@@ -39,6 +45,9 @@ public final class LeaseCheck {
                 .flatMap(machine -> machine.node().groundReplicas().stream())
                 .toList();
         for (Machine machine : cluster.running()) {
+            if (isExcused(machine)) {
+                continue;
+            }
             long now = machine.loop().nanos();
             for (Replica reader : machine.node().groundReplicas()) {
                 if (reader.mayAnswer(now) && all.stream().anyMatch(other -> isAhead(other, reader))) {
@@ -49,6 +58,16 @@ public final class LeaseCheck {
                 }
             }
         }
+    }
+
+    private boolean isExcused(Machine machine) {
+        long missed = machine.computer.missedNanos();
+        if (missed != missedNanos.getOrDefault(machine, 0L)) {
+            missedNanos.put(machine, missed);
+            excusedUntil.put(
+                    machine, cluster.world.now() + (long) (cluster.settings.nanos(Setting.LEASE_MS) * Clocks.DRIFT));
+        }
+        return cluster.world.now() < excusedUntil.getOrDefault(machine, 0L);
     }
 
     private static boolean isAhead(Replica other, Replica reader) {

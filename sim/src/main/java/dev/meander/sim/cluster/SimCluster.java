@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Servers and clients on one network, seen from above: it can look inside every server, which no client can. */
 public final class SimCluster {
@@ -71,7 +72,15 @@ public final class SimCluster {
     }
 
     public SimClient addClient(UnaryOperator<ClientOptions> options) {
+        return addClient(options, null);
+    }
+
+    /** {@code beside} is a server whose machine it shares, as a gateway may. */
+    public SimClient addClient(UnaryOperator<ClientOptions> options, @Nullable Machine beside) {
         Computer computer = network.add("c" + (clients.size() + 1), CLOCK_DRIFT);
+        if (beside != null) {
+            computer.placeOn(beside.computer);
+        }
         SimClient client = new SimClient(
                 world,
                 network,

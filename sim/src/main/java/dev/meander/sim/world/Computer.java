@@ -3,6 +3,9 @@ package dev.meander.sim.world;
 import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.SECONDS;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /** What outlives a process: a name on the network, the clocks, and the power supply. */
 public final class Computer {
     private static final long EPOCH_MICROS = 1_800_000_000L * SECONDS / MICROS;
@@ -11,6 +14,18 @@ public final class Computer {
     final World world;
     private final String name;
     private final double clockRate;
+
+    /** The computer whose clocks and pauses it shares; itself, unless it stands for another process there. */
+    private Computer host = this;
+
+    final List<SimLoop> processes = new ArrayList<>();
+
+    /** The true time that its clocks have missed in past suspensions. */
+    private long missedNanos;
+
+    private long suspendedAt;
+    private int suspensions;
+
     private long wallOffsetMicros = EPOCH_MICROS;
     boolean powered = true;
     long sentMessages;
@@ -63,8 +78,45 @@ public final class Computer {
         return openLinks;
     }
 
+    /** Before any process starts on it. */
+    public void placeOn(Computer other) {
+        host = other;
+    }
+
+    public Computer host() {
+        return host;
+    }
+
+    /** Pauses all its processes with their clocks stopped, as a hypervisor may, until the result is run. */
+    public Runnable suspend() {
+        host.processes.removeIf(process -> !process.alive());
+        if (host.suspensions++ == 0) {
+            host.suspendedAt = world.now();
+            host.processes.forEach(SimLoop::pause);
+        }
+        return () -> {
+            if (--host.suspensions == 0) {
+                host.missedNanos += world.now() - host.suspendedAt;
+                host.processes.forEach(SimLoop::resume);
+            }
+        };
+    }
+
+    /** The true time that its clocks have missed so far. */
+    public long missedNanos() {
+        return host.missedNanos + (host.suspensions > 0 ? world.now() - host.suspendedAt : 0);
+    }
+
+    void started(SimLoop process) {
+        host.processes.removeIf(old -> !old.alive());
+        host.processes.add(process);
+        if (host.suspensions > 0) {
+            process.pause();
+        }
+    }
+
     long elapsedNanos() {
-        return (long) ((world.now() + processor.backlogNanos()) * clockRate);
+        return (long) ((world.now() - missedNanos() + processor.backlogNanos()) * clockRate);
     }
 
     long wallMicros() {

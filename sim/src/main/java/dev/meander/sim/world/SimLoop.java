@@ -38,6 +38,12 @@ public final class SimLoop implements Loop {
         // Nothing may rest on a monotonic clock's origin, or carry a reading over a restart.
         this.clockOrigin = (world.chance(0.5) ? 0 : world.between(1, 1_000_000 * SECONDS)) - computer.elapsedNanos();
         this.turnNanos = world.between(2 * MICROS, 200 * MICROS);
+        computer.started(this);
+    }
+
+    @Override
+    public int machine() {
+        return computer.host().name().hashCode();
     }
 
     @Override
@@ -88,7 +94,18 @@ public final class SimLoop implements Loop {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        at(world.now() + Math.max(turnNanos, computer.trueDuration(delayNanos)), task);
+        long missedBefore = computer.missedNanos();
+        at(world.now() + Math.max(turnNanos, computer.trueDuration(delayNanos)), () -> postpone(task, missedBefore));
+    }
+
+    /** A timer stands still with its clock. */
+    private void postpone(Runnable task, long missedBefore) {
+        long missed = computer.missedNanos();
+        if (missed == missedBefore) {
+            task.run();
+        } else {
+            at(world.now() + missed - missedBefore, () -> postpone(task, missed));
+        }
     }
 
     /** Runs the task in this process at a true time, or as soon after as it is not paused. */
