@@ -266,7 +266,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
             lastRefusal = failure.getMessage();
         }
         switch (failure.getCode()) {
-            case INVALID, TOO_LARGE, UNAUTHORIZED, OUTLASTED -> fail(MeanderException.of(failure));
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OUTLASTED, READ_FAILED -> fail(MeanderException.of(failure));
             case OVERLOADED -> {
                 exclude(ask.peer);
                 boolean covered = ask.overdue || awaitsLiveServer() || isBulk();

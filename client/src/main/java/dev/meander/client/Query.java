@@ -48,6 +48,9 @@ class Query extends GroundRead<Piece> {
     private boolean paging;
     private boolean asked;
 
+    /** A server that is told no spans would load again the ranges that it has already answered for. */
+    private boolean metColdGround;
+
     Query(Scope scope, Trace trace, Search search, Results results, Runnable onEnd) {
         super(scope, trace);
         this.search = search;
@@ -169,7 +172,7 @@ class Query extends GroundRead<Piece> {
     /** {@code sole}: no other timely ask is, or is about to be, in flight. */
     final void send(Peer peer, List<Piece> pieces, boolean withSpans, boolean sole) {
         // A server gives hints only for spans that were named.
-        boolean named = withSpans || wasRefused();
+        boolean named = withSpans || wasRefused() || metColdGround;
         asked = true;
         QueryRequest.Builder request =
                 request().setWindowMicros(window.microsToAsk(sole)).setLaterPage(paging);
@@ -208,6 +211,7 @@ class Query extends GroundRead<Piece> {
     void received(Ask ask, Message message) {
         QueryReply reply = message.getQueryReply();
         ask.peer.reportLoad(reply.getLoad());
+        metColdGround |= reply.getCold();
         List<Span> answered = new ArrayList<>(reply.getAnsweredCount());
         boolean useful = reply.hasReadUpTo() && ground.gainsFrom(reply.getReadUpTo());
         for (WireSpan wire : reply.getAnsweredList()) {
@@ -228,7 +232,7 @@ class Query extends GroundRead<Piece> {
         if (reply.getHintsCount() > 0) {
             cluster.misrouted(reply.getHintsList());
         }
-        if (!(pageFull && useful) && !ground.isEmpty() && stillOwes(ask)) {
+        if (!(pageFull && useful) && !reply.getCold() && !ground.isEmpty() && stillOwes(ask)) {
             refusedBy(ask.peer, List.of());
         }
     }

@@ -8,6 +8,9 @@ import java.util.Map;
 
 /** The value of every {@link Setting}. */
 public final class Settings {
+    /** A range is in memory whole or not at all, so it splits before it takes too much of that. */
+    private static final int MIN_RANGES_IN_MEMORY = 8;
+
     private final Map<Setting, Long> values = new EnumMap<>(Setting.class);
 
     /** @throws IllegalArgumentException naming an unknown key or a value out of bounds */
@@ -39,10 +42,15 @@ public final class Settings {
         return get(setting) * 1_000_000;
     }
 
+    /** The most that ranges may take of the heap. */
+    public long memoryBytes() {
+        return Heap.forRanges(get(Setting.MEMORY_MB) << 20);
+    }
+
     public Policy placement() {
         return new Policy(
                 get(Setting.RANGE_MAX_ITEMS),
-                get(Setting.RANGE_MAX_BYTES),
+                Math.min(get(Setting.RANGE_MAX_BYTES), memoryBytes() / MIN_RANGES_IN_MEMORY),
                 (double) get(Setting.RANGE_HOT_WRITES),
                 get(Setting.RANGE_HOT_READ_MS) * 1000.0,
                 (int) get(Setting.REPLICAS_MIN),

@@ -74,7 +74,8 @@ final class LeasedGround implements Ground {
                     break;
                 }
                 if (replica.mayAnswer(nowNanos)) {
-                    if (replica.use(nowNanos)) {
+                    // One load at a time: a search may meet more cold ranges than memory can hold.
+                    if ((!metColdRange || replica.state().resident()) && replica.use(nowNanos)) {
                         if (!used.contains(replica)) {
                             used.add(replica);
                         }

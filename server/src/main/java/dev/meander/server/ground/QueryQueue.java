@@ -14,6 +14,8 @@ import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives reads their turns on the loop: in slices, so that neither they nor the log can starve the other; refusing at
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * pages of large answers give way to small reads, and a crowd's reads queue apart from their neighbours'.
  */
 public final class QueryQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryQueue.class);
     private static final long SLICE_NANOS = 500_000;
     private static final long MAX_SLICE_NANOS = 20_000_000;
     /** Reads that get this share of the loop, in percent, have only each other to blame for their backlog. */
@@ -248,7 +251,14 @@ public final class QueryQueue {
             holdBack(next, waited);
             return nowNanos;
         }
-        Message.Builder reply = next.read.run(nowNanos, waited, waited < MAX_WAIT_NANOS);
+        Message.Builder reply;
+        try {
+            reply = next.read.run(nowNanos, waited, waited < MAX_WAIT_NANOS);
+        } catch (RuntimeException | StackOverflowError e) {
+            // A read changes nothing, so the server is as sound as before.
+            LOG.error("a read failed", e);
+            reply = Wire.failed(Failure.Code.READ_FAILED, "the server could not carry out this read: " + e);
+        }
         if (reply == null) {
             services.counters().count(QUERIES_WAITED);
             parked.add(next);

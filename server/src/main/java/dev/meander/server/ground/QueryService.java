@@ -122,7 +122,10 @@ public final class QueryService {
         LeasedGround ground = new LeasedGround(replicas, request, nowNanos);
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
-        if (ground.metColdRange() && mayWait) {
+        if (ground.metColdRange() && !ground.used().isEmpty()) {
+            // Waiting for all of it could be waiting for more than memory holds.
+            reply.setCold(true);
+        } else if (ground.metColdRange() && mayWait) {
             return null;
         }
         if (reply.getPageFull() && request.getLimit() == 0 && !request.getLaterPage() && !queue.admitLargeAnswer()) {

@@ -10,6 +10,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Leadership;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
-    private static final long MAX_PENDING_BYTES = 64 << 20;
+    private static final long MAX_PENDING_BYTES = Heap.share(64 << 20, 32);
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 4096;
 

@@ -5,6 +5,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import dev.meander.server.config.Heap;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
-    private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+    private static final long MAX_UNAPPLIED_BYTES = Heap.share(32 << 20, 64);
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
 

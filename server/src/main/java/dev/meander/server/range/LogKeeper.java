@@ -2,6 +2,7 @@ package dev.meander.server.range;
 
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.Map;
 /** Decides how much log a leader keeps in memory for replicas that lag, and sends a snapshot to those past that. */
 final class LogKeeper {
     private static final long PIN_NANOS = 60_000_000_000L;
-    private static final long MAX_PINNED_BYTES = 128 << 20;
+    private static final long MAX_PINNED_BYTES = Heap.share(128 << 20, 16);
 
     private record Pin(long index, long endNanos) {}
 

@@ -6,6 +6,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.server.base.Services;
+import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Persistence {
     private static final Logger LOG = LoggerFactory.getLogger(Persistence.class);
-    private static final long EARLY_CHECKPOINT_BYTES = 16 << 20;
-    private static final long BACKLOG_BYTES = 96 << 20;
+    private static final long EARLY_CHECKPOINT_BYTES = Heap.share(16 << 20, 64);
+    private static final long BACKLOG_BYTES = Heap.share(96 << 20, 16);
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
 
     private final Replicas replicas;

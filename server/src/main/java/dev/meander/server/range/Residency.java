@@ -1,24 +1,37 @@
 package dev.meander.server.range;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
 import static dev.meander.server.base.Counters.Event.RANGES_FILLED_ON_DISK;
 import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
 
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
-import dev.meander.server.config.Setting;
 import dev.meander.wire.Command;
+import dev.meander.wire.RangeMeta;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 
-/** Keeps ranges' rows in memory while they fit: loads on first use, fills up in the background, evicts the coldest. */
+/**
+ * Keeps ranges' rows in memory within the budget: loads on first use, fills up in the background, evicts the coldest.
+ * Room is made before a load begins, so a load that finds none waits.
+ */
 final class Residency {
     private static final int MAX_READS = 2;
-    private static final long MIN_IDLE_NANOS = 200_000_000L;
+
+    /** A range that has just been loaded stays this long, so that those who waited for it get their turn. */
+    private static final long MIN_STAY_NANOS = 200_000_000L;
+
+    /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
+    private static final long WANTED_NANOS = 1_000_000_000L;
+
+    /** A home that was written to this recently outlasts all ground. */
+    private static final long WARM_HOME_NANOS = 10_000_000_000L;
     /** A guess at memory beyond ids and values, for rows that are not loaded yet. */
     private static final int BYTES_PER_ITEM = 80;
 
@@ -35,17 +48,27 @@ final class Residency {
     /** Replicas that an import is filling on disk alone, and when it last did. */
     private final Map<Replica, Long> imported = new HashMap<>();
 
-    private final List<Replica> wanted = new ArrayList<>();
+    /** Those that hold up a log or a home come first, since writes wait for every replica and a search for any. */
+    private final LinkedHashSet<Replica> wanted = new LinkedHashSet<>();
+
+    /** When each range that may not be evicted yet was loaded. */
+    private final Map<Replica, Long> staying = new HashMap<>();
+
     private final List<Runnable> listeners = new ArrayList<>();
     private int reads;
+
+    /** Of rows and logs, as of the last tick, load or eviction. */
     private long used;
+
+    /** Set aside for loads and snapshots in progress. */
+    private long reserved;
+
     private long logBytes;
 
     Residency(Replicas replicas) {
         this.replicas = replicas;
         this.services = replicas.services;
-        long configured = services.settings().get(Setting.MEMORY_MB) << 20;
-        this.budget = configured > 0 ? configured : Runtime.getRuntime().maxMemory() / 2;
+        this.budget = services.settings().memoryBytes();
     }
 
     void onLoaded(Runnable listener) {
@@ -72,7 +95,10 @@ final class Residency {
     boolean prepare(Replica replica, Command command, long nowNanos) {
         RangeState state = replica.state();
         if ((state.resident() && !isWorthShedding(replica)) || state.needsRows(command)) {
-            return replica.use(nowNanos);
+            if (!replica.use(nowNanos) && !isLoading(replica)) {
+                wanted.addFirst(replica);
+            }
+            return state.resident();
         }
         if (state.resident()) {
             evict(state);
@@ -93,25 +119,54 @@ final class Residency {
 
     void load(Replica replica) {
         if (!isAwaited(replica)) {
-            wanted.add(replica);
+            if (replica.kind() == RangeKind.HOME) {
+                wanted.addFirst(replica);
+            } else {
+                wanted.addLast(replica);
+            }
             services.loop().execute(this::startReads);
         }
     }
 
     /** False if it is resident, or memory is too full for rows that nobody has asked for. */
     boolean loadIfRoom(Replica replica) {
-        RangeState state = replica.state();
-        boolean fits = !state.resident() && used + state.bytes() + state.items() * BYTES_PER_ITEM < budget * FILL_TO;
+        boolean fits = !replica.state().resident() && fitsAmply(replica);
         if (fits) {
             load(replica);
         }
         return fits;
     }
 
+    private boolean fitsAmply(Replica replica) {
+        return used + reserved + estimate(replica.state().meta()) < budget * FILL_TO;
+    }
+
+    /** What a range's rows will take, loaded or as a snapshot. */
+    static long estimate(RangeMeta range) {
+        return range.getBytes() + range.getItems() * BYTES_PER_ITEM;
+    }
+
+    /**
+     * Sets memory aside until it is {@link #release}d, evicting for it if need be. False if there is none to be had yet.
+     * What could never fit is let in alone, since a range must be in memory to be split.
+     */
+    boolean reserve(long bytes) {
+        evictDownTo(budget - reserved - bytes);
+        boolean fits = used + reserved + bytes <= budget || (reserved == 0 && staying.isEmpty());
+        reserved += fits ? bytes : 0;
+        return fits;
+    }
+
+    void release(long bytes) {
+        reserved -= bytes;
+        checkState(reserved >= 0, "more memory is released than was reserved");
+    }
+
     void cancel(Replica replica) {
         reading.remove(replica);
         wanted.remove(replica);
         imported.remove(replica);
+        staying.remove(replica);
     }
 
     void tick(long nowNanos) {
@@ -121,9 +176,9 @@ final class Residency {
             used += replica.state().memoryBytes();
             logBytes += replica.raft().logBytes();
         }
-        if (used > budget) {
-            evictColdest(nowNanos);
-        }
+        used += logBytes;
+        evictDownTo(budget - reserved);
+        startReads();
         if (!replicas.importing()) {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
         }
@@ -142,14 +197,19 @@ final class Residency {
     }
 
     /** Ground goes first: writes fall evenly on all homes, so none of those is ever cold. */
-    private void evictColdest(long nowNanos) {
+    private void evictDownTo(long bytes) {
+        long now = services.loop().nanos();
+        staying.values().removeIf(loadedNanos -> now - loadedNanos > MIN_STAY_NANOS);
+        if (used <= bytes) {
+            return;
+        }
         List<Replica> coldestFirst = replicas.all().stream()
-                .filter(replica -> replica.state().memoryBytes() > 0 && nowNanos - replica.usedNanos > MIN_IDLE_NANOS)
+                .filter(replica -> replica.state().memoryBytes() > 0 && !staying.containsKey(replica))
                 .sorted(Comparator.comparing((Replica replica) ->
-                                replica.kind() == RangeKind.HOME && nowNanos - replica.usedNanos < 50 * MIN_IDLE_NANOS)
+                                replica.kind() == RangeKind.HOME && now - replica.usedNanos < WARM_HOME_NANOS)
                         .thenComparingLong(replica -> replica.usedNanos))
                 .toList();
-        for (int i = 0; i < coldestFirst.size() && used > budget; i++) {
+        for (int i = 0; i < coldestFirst.size() && used > bytes; i++) {
             RangeState state = coldestFirst.get(i).state();
             used -= state.memoryBytes();
             evict(state);
@@ -164,22 +224,32 @@ final class Residency {
 
     private void startReads() {
         while (reads < MAX_READS && !wanted.isEmpty()) {
-            Replica replica = wanted.removeFirst();
-            if (replica.state().resident() || replica.standing == Replica.Standing.REMOVED) {
+            Replica replica = wanted.getFirst();
+            if (replica.state().resident()
+                    || replica.standing == Replica.Standing.REMOVED
+                    || (services.loop().nanos() - replica.usedNanos > WANTED_NANOS && !fitsAmply(replica))) {
+                wanted.removeFirst();
                 continue;
             }
+            long bytes = estimate(replica.state().meta());
+            if (!reserve(bytes)) {
+                return;
+            }
+            wanted.removeFirst();
             RangeState.Loader loader = replica.state().loader();
             reading.put(replica, loader);
             reads++;
-            replicas.persistence.read(replica, loader, done -> finish(replica, done));
+            replicas.persistence.read(replica, loader, done -> finish(replica, done, bytes));
         }
     }
 
-    private void finish(Replica replica, RangeState.Loader loader) {
+    private void finish(Replica replica, RangeState.Loader loader, long reservedBytes) {
         reads--;
+        release(reservedBytes);
         if (reading.remove(replica, loader)) {
             loader.install();
             used += replica.state().memoryBytes();
+            staying.put(replica, services.loop().nanos());
             if (replica.usedNanos != 0) {
                 replica.usedNanos = services.loop().nanos();
             }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,14 @@ final class SnapshotReceiver {
 
     private static final class Transfer {
         final long range;
+        final long reservedBytes;
         final Changes rows = new Changes();
         final List<Change> pending = new ArrayList<>();
         int next = 1;
         long heardNanos;
 
-        Transfer(long range, long nowNanos) {
+        Transfer(long range, long reservedBytes, long nowNanos) {
+            this.reservedBytes = reservedBytes;
             this.range = range;
             this.heardNanos = nowNanos;
         }
@@ -55,7 +58,16 @@ final class SnapshotReceiver {
     }
 
     void tick(long nowNanos) {
-        transfers.values().removeIf(transfer -> nowNanos - transfer.heardNanos > IDLE_NANOS);
+        abandon(transfer -> nowNanos - transfer.heardNanos > IDLE_NANOS);
+    }
+
+    private void abandon(Predicate<Transfer> which) {
+        transfers.values().stream().filter(which).forEach(this::release);
+        transfers.values().removeIf(which);
+    }
+
+    private void release(Transfer transfer) {
+        replicas.residency.release(transfer.reservedBytes);
     }
 
     void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
@@ -64,20 +76,23 @@ final class SnapshotReceiver {
         String refusal = chunk.hasRecord() ? refusal(chunk.getRecord(), chunk.getIfAbsent()) : null;
         if (refusal == null && chunk.getNumber() == 0) {
             long range = chunk.getRecord().getRange().getId();
-            transfers
-                    .values()
-                    .removeIf(other ->
-                            other.range == range && services.loop().nanos() - other.heardNanos > IDLE_NANOS / 6);
-            if (transfers.size() < MAX_TRANSFERS
+            long now = services.loop().nanos();
+            long bytes = Residency.estimate(chunk.getRecord().getMeta());
+            abandon(other -> other.range == range && now - other.heardNanos > IDLE_NANOS / 6);
+            if (transfer == null
+                    && transfers.size() < MAX_TRANSFERS
                     && !replicas.persistence.isBacklogged()
-                    && transfers.values().stream().noneMatch(other -> other.range == range)) {
-                transfers.put(
-                        chunk.getTransfer(), new Transfer(range, services.loop().nanos()));
+                    && transfers.values().stream().noneMatch(other -> other.range == range)
+                    && replicas.residency.reserve(bytes)) {
+                transfers.put(chunk.getTransfer(), new Transfer(range, bytes, now));
                 accept.run();
                 return;
             }
         }
         if (refusal != null || transfer == null || transfer.next++ != chunk.getNumber()) {
+            if (transfer != null) {
+                release(transfer);
+            }
             Failure hints =
                     replicas.notHere(Wire.span(chunk.getRecord().getRange()).start());
             reply.accept(
@@ -85,7 +100,10 @@ final class SnapshotReceiver {
         } else if (chunk.hasRecord()) {
             ReplicaRecord.Builder record = chunk.getRecord().toBuilder();
             record.getMetaBuilder().addAllPending(transfer.pending);
-            install(record.build(), transfer.rows, accept);
+            install(record.build(), transfer.rows, () -> {
+                release(transfer);
+                accept.run();
+            });
         } else {
             SnapshotRows.unpack(chunk.getRows(), transfer.rows);
             transfer.pending.addAll(chunk.getPendingList());

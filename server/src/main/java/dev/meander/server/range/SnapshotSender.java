@@ -70,6 +70,7 @@ final class SnapshotSender {
         final long id = services.loop().random().nextLong();
         final long bytes;
         int number;
+        long reservedBytes;
 
         Transfer(Target target) {
             this.target = target;
@@ -81,7 +82,9 @@ final class SnapshotSender {
         void offer() {
             call(
                     SnapshotChunk.newBuilder()
-                            .setRecord(header())
+                            .setRecord(header().setMeta(RangeMeta.newBuilder()
+                                    .setItems(replica.state().items())
+                                    .setBytes(bytes)))
                             .setIfAbsent(!replica.raft().needsSnapshot(target.member)),
                     CHUNK_TIMEOUT_NANOS,
                     this::read);
@@ -98,11 +101,12 @@ final class SnapshotSender {
         }
 
         void read() {
-            if (replica.standing != Replica.Standing.ACTIVE) {
+            RangeMeta meta = replica.state().meta();
+            if (replica.standing != Replica.Standing.ACTIVE || !replicas.residency.reserve(Residency.estimate(meta))) {
                 end();
                 return;
             }
-            RangeMeta meta = replica.state().meta();
+            reservedBytes = Residency.estimate(meta);
             ReplicaRecord record =
                     header().setMeta(meta.toBuilder().clearPending()).build();
             replica.logKeeper.pin(target.member, replica.applied());
@@ -157,6 +161,7 @@ final class SnapshotSender {
 
         void end() {
             transfers--;
+            replicas.residency.release(reservedBytes);
             transferBytes -= bytes;
             services.loop().schedule(RETRY_NANOS, () -> busy.remove(target));
             services.loop().execute(SnapshotSender.this::startTransfers);

@@ -78,6 +78,19 @@ class QueryQueueTest {
         assertThat(events).hasSize(300);
     }
 
+    @Test
+    void aReadThatThrowsFailsAlone() {
+        queue.submit(
+                (_, _, _) -> {
+                    throw new ArrayIndexOutOfBoundsException(64);
+                },
+                caller);
+        queue.submit(read("small", 20), caller);
+        host.pass();
+        assertThat(host.refusals).isOne();
+        assertThat(events).containsExactly("small");
+    }
+
     private QueryQueue.Read read(String name, long micros) {
         return (_, _, _) -> {
             events.add(name);
