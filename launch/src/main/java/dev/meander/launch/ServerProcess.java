@@ -164,7 +164,9 @@ public final class ServerProcess extends Daemon {
         if (node.await(running -> running.host().cluster() != 0, "Not in a cluster yet: waiting for one of " + join)) {
             Founding.markJoined(dir);
         }
-        if (node.await(ServerProcess::isReady, "Waiting for other servers to confirm that this disk is current")) {
+        if (node.await(
+                ServerProcess::isReady,
+                "Other servers have yet to confirm that this disk is current; see `meander status`")) {
             log.info("Ready, {} ms after its start", uptime());
         }
     }

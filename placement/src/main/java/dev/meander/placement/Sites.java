@@ -107,7 +107,7 @@ final class Sites {
         if (listed == Server.State.GONE || patience.hasRunOut(state)) {
             return Standing.LOST;
         }
-        if (listed == Server.State.DRAINING) {
+        if (listed == Server.State.DRAINING || listed == Server.State.REPLACED) {
             return state.up() ? Standing.DRAINING : Standing.LOST;
         }
         if (!state.up()) {

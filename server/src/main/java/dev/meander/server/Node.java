@@ -84,7 +84,7 @@ public final class Node {
         Owner stopping = stopFirst(owner);
         this.services = shared;
         this.replicas =
-                new Replicas(shared, disk, saved, (span, meta) -> newState(shared, span, meta), stopping::rebuild);
+                new Replicas(shared, disk, saved, (span, meta) -> newState(shared, span, meta), stopping::refuse);
         this.reads = new QueryQueue(shared, replicas);
         this.queries = new QueryService(shared, replicas, reads);
         this.steps = new StepService(shared, replicas);
@@ -174,6 +174,8 @@ public final class Node {
             reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster"));
         } else if (message.getRelayTo() != 0) {
             relay.pass(message, reply);
+        } else if (replicas.rollback.isStuck() && (message.hasQuery() || message.hasFetch())) {
+            reply.accept(Wire.failed(Failure.Code.MISROUTED, replicas.whyStuck()));
         } else {
             dispatch(message, reply);
         }

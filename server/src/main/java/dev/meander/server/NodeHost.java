@@ -13,6 +13,7 @@ import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Order;
 import dev.meander.wire.Report;
@@ -98,8 +99,8 @@ final class NodeHost implements Host {
     }
 
     @Override
-    public boolean confirmed() {
-        return replicas.confirmed();
+    public DiskState diskState() {
+        return replicas.rollback.state();
     }
 
     @Override

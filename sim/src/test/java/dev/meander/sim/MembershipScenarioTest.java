@@ -166,13 +166,14 @@ class MembershipScenarioTest {
 
     @Test
     void aStrayAtTheOnlySeedAddressStopsNobody() {
-        List<Started> ours = cluster("a", 3);
+        List<Started> ours = cluster("a", 4);
         ours.forEach(Started::stop);
         new Started().start("n0", "z0", "a0", List.of(), true);
         world.runFor(3 * SECONDS);
         ours.get(1).start("n1", "z1", "a1", List.of("a0"), false);
         world.runFor(10 * SECONDS);
         ours.get(2).start("n2", "z2", "a2", List.of("a0"), false);
+        ours.get(3).start("n3", "z0", "a3", List.of("a0"), false);
         awaitStatus(ours.get(1), ClusterStatus::getServing);
         assertThat(ours).allMatch(server -> server.refusal.isEmpty());
     }

@@ -34,11 +34,10 @@ final class Controller {
     /** A newcomer that knew only the control range's servers would fetch its whole map from them. */
     private static final int INTRODUCTIONS = 30;
 
-    /** Between newcomers, each of which then reports, calls on its witnesses and fetches the map. */
+    /** Between newcomers, each of which then reports, calls on its peers and fetches the map. */
     private static final long JOIN_NANOS = 3 * Timing.MILLI;
 
     private static final int MAX_SAMPLE = 200_000;
-    private static final long SWEEP_NANOS = 10 * Timing.SECOND;
 
     private final Host host;
     private final Policy policy;
@@ -47,7 +46,6 @@ final class Controller {
     private final Ledger ledger;
     private final Planning planning;
     private final Statuses statuses;
-    private long sweepNanos;
     private long queueEndNanos;
     private boolean loggingImport;
 
@@ -64,10 +62,6 @@ final class Controller {
     void tick() {
         roster.refresh();
         planning.tick();
-        if (host.loop().nanos() >= sweepNanos) {
-            sweepNanos = host.loop().nanos() + SWEEP_NANOS;
-            forgetOneDrained();
-        }
     }
 
     /** Replies once, at once or later. */
@@ -97,7 +91,7 @@ final class Controller {
                     .setMap(ControlRoute.directions(host.map())
                             .addServers(listed)
                             .addAllServers(roster.some(INTRODUCTIONS)));
-        } else if (!roster.admit(server)) {
+        } else if (!roster.admit(server.toBuilder().setRevision(0).build())) {
             if (!roster.hasHeardFrom(server.getName())) {
                 return failed(Failure.Code.UNAVAILABLE, "not yet sure that the last " + server.getName() + " is gone");
             }
@@ -163,15 +157,6 @@ final class Controller {
             }
         }
         return covered.equals(Key.END) ? count : count + 1;
-    }
-
-    /** A server that was drained and then switched off has left. */
-    private void forgetOneDrained() {
-        roster.states().stream()
-                .filter(state -> state.server().getState() == Server.State.DRAINING)
-                .filter(state -> state.silentMillis() > policy.repairMillis() && replicasOn(state.server()) == 0)
-                .findFirst()
-                .ifPresent(state -> roster.propose(state.server().toBuilder().setState(Server.State.GONE)));
     }
 
     /**

@@ -90,7 +90,7 @@ final class Gossip {
         List<Long> candidates = new ArrayList<>();
         for (Server server : host.map().servers()) {
             long id = server.getId();
-            if (id != self && server.getState() != Server.State.GONE && !shunnedUntil.containsKey(id)) {
+            if (id != self && Roster.holdsItsName(server) && !shunnedUntil.containsKey(id)) {
                 candidates.add(id);
             }
         }

@@ -5,6 +5,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeHint;
@@ -44,7 +45,11 @@ public interface Host {
     void rebuild(String reason);
 
     /** False until peers have confirmed that this disk has not gone back in time. */
-    boolean confirmed();
+    default boolean confirmed() {
+        return diskState().getVerdict() == DiskState.Verdict.CONFIRMED;
+    }
+
+    DiskState diskState();
 
     boolean hasRoom();
 

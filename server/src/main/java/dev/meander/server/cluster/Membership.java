@@ -1,6 +1,7 @@
 package dev.meander.server.cluster;
 
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.JoinReply;
 import dev.meander.wire.JoinRequest;
@@ -73,10 +74,13 @@ final class Membership {
         JoinReply.Builder reply =
                 JoinReply.newBuilder().setCluster(host.cluster()).setServersUp(serversUp.getAsInt());
         if (greeting.getCluster() == host.cluster()) {
-            if (host.map().server(greeting.getServer().getId()) != null) {
-                host.map().learn(greeting.getServer());
-            }
             reply.setMap(ControlRoute.directions(host.map()).addServers(ownRecord()));
+            Server listed = host.map().server(greeting.getServer().getId());
+            if (listed != null) {
+                host.map().learn(greeting.getServer());
+                // A disk that has been written off hears of it from nobody else.
+                reply.getMapBuilder().addServers(listed);
+            }
         }
         return reply.build();
     }
@@ -183,7 +187,10 @@ final class Membership {
         }
         if (listed.getState() == Server.State.GONE) {
             stopped = true;
-            host.rebuild("the cluster has written this disk off");
+            host.rebuild(
+                    host.diskState().getVerdict() == DiskState.Verdict.OUTDATED
+                            ? "this disk is an old copy, and the cluster has written it off"
+                            : "the cluster has written this disk off");
         } else if (!listed.getName().equals(host.self().getName())) {
             refuse("this data folder belongs to server " + listed.getName() + ", not to "
                     + host.self().getName() + ", or to another cluster; use the right folder, or an empty one");

@@ -108,8 +108,10 @@ final class Planning {
             host.propose(
                     Command.newBuilder().setExpect(ExpectedImport.newBuilder().setId(importId)), applied -> {});
         }
+        WriteOffs writeOffs = new WriteOffs(view, roster.states());
+        roster.writeOffOne(writeOffs, policy.repairMillis() * Timing.MILLI);
         ClusterState state = new ClusterState(
-                roster.states(),
+                writeOffs.forPlanning(),
                 view.ranges(),
                 view.sized() && (view.tiled() || now - startNanos > Timing.silence(host.map())),
                 now - roster.changedNanos() > 2 * Timing.report(host.map()),

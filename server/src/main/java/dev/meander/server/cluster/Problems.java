@@ -7,6 +7,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ClusterStatus.Problem;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class Problems {
 
     private final Policy policy;
     private final List<String> brokenLinks;
+    private final Map<Long, DiskState> disks;
     private final Map<Long, ServerState> servers = new HashMap<>();
     private final List<Long> withoutMajority = new ArrayList<>();
     private final Set<String> needed = new TreeSet<>();
@@ -32,7 +34,9 @@ final class Problems {
     private final List<Long> sharingZone = new ArrayList<>();
     private final List<Problem> problems = new ArrayList<>();
 
-    Problems(Policy policy, List<ServerState> states, List<String> brokenLinks) {
+    /** {@code disks} is by node id, and may leave out those that are confirmed. */
+    Problems(Policy policy, List<ServerState> states, List<String> brokenLinks, Map<Long, DiskState> disks) {
+        this.disks = disks;
         this.brokenLinks = brokenLinks;
         this.policy = policy;
         states.forEach(state -> servers.put(state.server().getId(), state));
@@ -45,9 +49,20 @@ final class Problems {
 
     /** Asked once, after every range has been inspected. */
     List<Problem> list(List<ClusterStatus.Node> nodes, boolean tiled) {
+        addDiskProblems();
         addRangeProblems(tiled);
         addServerProblems(nodes);
         return problems;
+    }
+
+    /** In place of {@link #list}, when nothing is known of the ranges. */
+    List<Problem> ofDisks() {
+        addDiskProblems();
+        return problems;
+    }
+
+    DiskState diskOf(long node) {
+        return disks.getOrDefault(node, DiskState.getDefaultInstance());
     }
 
     static Problem controlDown(String asked, List<String> holders) {
@@ -77,8 +92,10 @@ final class Problems {
         }
         if (2 * absent.size() >= voters) {
             withoutMajority.add(range.getId());
-            absent.forEach(server ->
-                    needed.add(server.getName() + (server.getState() == Server.State.GONE ? " (its old disk)" : "")));
+            // Bringing back a disk that is written off would only set it aside.
+            absent.stream()
+                    .filter(server -> server.getState() != Server.State.GONE && !disks.containsKey(server.getId()))
+                    .forEach(server -> needed.add(nameOf(server.getId())));
         } else if (voters < policy.minReplicas()) {
             tooFew.add(range.getId());
         } else if (state.leader() == 0 || (RangeKind.of(range) == RangeKind.GROUND && range.getReadersCount() == 0)) {
@@ -90,11 +107,41 @@ final class Problems {
         }
     }
 
-    private void addRangeProblems(boolean tiled) {
+    private String nameOf(long node) {
+        ServerState state = servers.get(node);
+        if (state == null) {
+            return "an unknown server";
+        }
+        return state.server().getName() + (Roster.holdsItsName(state.server()) ? "" : " (its old disk)");
+    }
+
+    private void addDiskProblems() {
+        List<String> waiting = new ArrayList<>();
+        List<String> outdated = new ArrayList<>();
+        Set<String> awaited = new TreeSet<>();
+        disks.forEach((node, disk) -> {
+            disk.getAwaitedList().forEach(peer -> awaited.add(nameOf(peer)));
+            if (disk.getVerdict() == DiskState.Verdict.OUTDATED) {
+                outdated.add(nameOf(node));
+            } else if (disk.getAwaitedCount() > 0) {
+                waiting.add(nameOf(node));
+            }
+        });
+        add(waiting, "Servers that wait for a peer to confirm that their disks are not old copies", bringBack(awaited));
         add(
-                withoutMajority,
-                "Ranges without a majority, whose queries and writes fail",
-                "Bring back " + some(List.copyOf(needed)) + ".");
+                outdated,
+                "Servers whose disks are old copies",
+                "They start again empty once their ranges have a majority without them.");
+    }
+
+    private static String bringBack(Set<String> names) {
+        return names.isEmpty()
+                ? "If it lasts, run `meander recover`."
+                : "Bring back " + some(List.copyOf(names)) + ". If that cannot be done, run `meander recover`.";
+    }
+
+    private void addRangeProblems(boolean tiled) {
+        add(withoutMajority, "Ranges without a majority, whose queries and writes fail", bringBack(needed));
         add(
                 tooFew,
                 "Ranges that do not serve until they have " + policy.minReplicas() + " replicas",

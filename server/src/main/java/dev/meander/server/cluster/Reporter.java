@@ -61,7 +61,7 @@ final class Reporter {
                 .setSpeed((float) host.speed())
                 .setBusy((float) host.busy())
                 .setFull(!host.hasRoom())
-                .setUnconfirmed(!host.confirmed());
+                .setDisk(host.diskState());
         Map<Long, RangeHint> led = new HashMap<>();
         boolean news = false;
         for (Host.LocalRange local : host.ranges()) {

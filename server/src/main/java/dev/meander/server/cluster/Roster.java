@@ -2,10 +2,12 @@ package dev.meander.server.cluster;
 
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,12 @@ final class Roster {
         long heardNanos;
         boolean heard;
         boolean full;
-        boolean unconfirmed;
+        /** Of its last report from a confirmed disk. One that waits for long is replaced like one that is down. */
+        long servedNanos;
+        /** Since when its record and the verdict on its disk have been as they are. */
+        long steadyNanos;
+
+        DiskState disk = DiskState.getDefaultInstance();
         double work;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
@@ -33,6 +40,7 @@ final class Roster {
         Member(Server server, long nanos) {
             this.server = server;
             heardNanos = nanos;
+            servedNanos = nanos;
         }
     }
 
@@ -49,6 +57,11 @@ final class Roster {
     Roster(Host host) {
         this.host = host;
         refresh();
+    }
+
+    /** Each name has at most one such server. */
+    static boolean holdsItsName(Server server) {
+        return server.getState() == Server.State.ACTIVE || server.getState() == Server.State.DRAINING;
     }
 
     static boolean hasMoved(Server listed, Server actual) {
@@ -74,9 +87,12 @@ final class Roster {
                     inOrder.add(member);
                 }
                 member.server = server;
+                member.steadyNanos = now;
+                // It has been silent, if not yet for long enough to count as down.
+                member.heard &= holdsItsName(server);
                 changedNanos = now;
                 host.map().learn(server);
-                if (server.getState() != Server.State.GONE) {
+                if (holdsItsName(server)) {
                     byName.put(server.getName(), server);
                 } else {
                     byName.computeIfPresent(
@@ -146,8 +162,38 @@ final class Roster {
         long now = host.loop().nanos();
         return inOrder.stream()
                 .map(member -> new ServerState(
-                        member.server, isUp(member, now), !member.full, (now - member.heardNanos) / Timing.MILLI))
+                        member.server, isUp(member, now), !member.full, (now - member.servedNanos) / Timing.MILLI))
                 .toList();
+    }
+
+    /** By node id: the servers that run, and may not use their disks. */
+    Map<Long, DiskState> unconfirmed() {
+        long now = host.loop().nanos();
+        Map<Long, DiskState> disks = new LinkedHashMap<>();
+        inOrder.stream()
+                .filter(member -> isRunning(member, now) && !isConfirmed(member))
+                .forEach(member -> disks.put(member.server.getId(), member.disk));
+        return disks;
+    }
+
+    /**
+     * Proposes as gone a disk that is replaced, outdated, or drained and switched off, if the ranges can do without it.
+     * It must have been so for a whole silence, so that the view rests on reports from since then.
+     */
+    void writeOffOne(WriteOffs ranges, long drainedNanos) {
+        long now = host.loop().nanos();
+        for (Member member : inOrder) {
+            Server.State state = member.server.getState();
+            long id = member.server.getId();
+            boolean left = state == Server.State.REPLACED
+                    || (state == Server.State.DRAINING && now - member.heardNanos > drainedNanos);
+            boolean outdated = isRunning(member, now) && member.disk.getVerdict() == DiskState.Verdict.OUTDATED;
+            if (now - member.steadyNanos > Timing.silence(host.map())
+                    && (outdated ? ranges.isDispensable(id) : left && ranges.isUnused(id))) {
+                propose(member.server.toBuilder().setState(Server.State.GONE));
+                return;
+            }
+        }
     }
 
     /** Those whose ends are both up, for people to read. */
@@ -170,8 +216,15 @@ final class Roster {
     }
 
     private boolean isUp(Member member, long now) {
+        return isRunning(member, now) && isConfirmed(member);
+    }
+
+    private static boolean isConfirmed(Member member) {
+        return member.disk.getVerdict() == DiskState.Verdict.CONFIRMED;
+    }
+
+    private boolean isRunning(Member member, long now) {
         return member.heard
-                && !member.unconfirmed
                 && member.server.getState() != Server.State.GONE
                 && now - member.heardNanos < Timing.silence(host.map());
     }
@@ -187,37 +240,52 @@ final class Roster {
         member.detoured = report.getDetouredList();
         member.relayedTo = report.getRelayedToList();
         member.full = report.getFull();
-        member.unconfirmed = report.getUnconfirmed();
+        if (member.disk.getVerdict() != report.getDisk().getVerdict()) {
+            member.steadyNanos = member.heardNanos;
+        }
+        member.disk = report.getDisk();
+        if (isConfirmed(member)) {
+            member.servedNanos = member.heardNanos;
+        }
         if (hasMoved(member.server, report.getServer())) {
             propose(moved(member.server, report.getServer()));
+        } else if (member.server.getState() == Server.State.REPLACED && isConfirmed(member)) {
+            var _ = admit(member.server);
         }
     }
 
     /**
-     * Lists a new disk, in place of the one that had its name. False if that one may still be running: evicting it
-     * would make it rebuild and evict the newcomer in turn.
+     * Takes a step towards giving a name to a new disk, or back to a replaced one; callers repeat it. The holder is
+     * replaced first. It stays a member of its ranges, since it may be a sound volume that was not mounted. False if
+     * the holder may still be running, or another disk is being given the name.
      */
     boolean admit(Server server) {
         long now = host.loop().nanos();
         Proposal claim = claims.get(server.getName());
-        if (claim != null && claim.server.getId() != server.getId() && !members.containsKey(claim.server.getId())) {
+        if (claim != null && claim.server.getId() != server.getId() && isPending(claim)) {
             return false;
         }
         Server holder = named(server.getName());
-        if (holder != null) {
-            Member old = members.get(holder.getId());
-            // Two servers cannot both be reached at one address, so there a few missed reports are proof enough.
-            long patience = holder.getAddress().equals(server.getAddress())
-                    ? 3 * Timing.report(host.map())
-                    : Timing.silence(host.map());
-            if (old != null && now - old.heardNanos < patience) {
-                return false;
-            }
-            propose(holder.toBuilder().setState(Server.State.GONE));
+        if (holder == null) {
+            claims.put(server.getName(), new Proposal(server, now));
+            propose(server.toBuilder().setState(Server.State.ACTIVE));
+            return true;
         }
-        claims.put(server.getName(), new Proposal(server, now));
-        propose(server.toBuilder().setState(Server.State.ACTIVE).setRevision(0));
+        Member old = members.get(holder.getId());
+        // Two servers cannot both be reached at one address, so there a few missed reports are proof enough.
+        long patience = holder.getAddress().equals(server.getAddress())
+                ? 3 * Timing.report(host.map())
+                : Timing.silence(host.map());
+        if (old != null && now - old.heardNanos < patience) {
+            return false;
+        }
+        propose(holder.toBuilder().setState(Server.State.REPLACED));
         return true;
+    }
+
+    private boolean isPending(Proposal claim) {
+        Server listed = get(claim.server.getId());
+        return listed == null || listed.getRevision() == claim.server.getRevision();
     }
 
     /** May be lost, so callers repeat it. A server that is proposed as gone is never proposed as anything else. */

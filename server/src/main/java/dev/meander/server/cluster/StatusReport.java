@@ -9,6 +9,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Server;
@@ -36,7 +37,7 @@ final class StatusReport {
                 .sorted(Comparator.comparingInt(
                                 (Server server) -> server.getName().length())
                         .thenComparing(Server::getName))
-                .filter(server -> server.getState() != Server.State.GONE)
+                .filter(Roster::holdsItsName)
                 .forEach(server -> nodes.put(
                         server.getId(),
                         ClusterStatus.Node.newBuilder()
@@ -52,7 +53,7 @@ final class StatusReport {
         for (ServerState server : servers) {
             ClusterStatus.Node.Builder node = nodes.get(server.server().getId());
             if (node != null) {
-                node.setState(stateOf(server, node.getReplicas(), silenceNanos));
+                node.setState(stateOf(server, problems.diskOf(node.getId()), node.getReplicas(), silenceNanos));
             }
         }
         boolean serving = tiled && problems.allServe();
@@ -88,12 +89,16 @@ final class StatusReport {
         StatusReport report = new StatusReport(host.config().settings().placement(), servers);
         ranges.forEach(report::add);
         report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
+        List<ClusterStatus.Problem> own = new Problems(
+                        report.policy, servers, List.of(), Map.of(host.self().getId(), host.diskState()))
+                .ofDisks();
         List<String> holders = report.status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("control"))
                 .flatMap(range -> range.getReplicasList().stream())
                 .toList();
         return trim(
                 report.finish()
+                        .addAllProblems(own)
                         .addProblems(Problems.controlDown(host.self().getName(), holders))
                         .build(),
                 request);
@@ -103,7 +108,12 @@ final class StatusReport {
         return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;
     }
 
-    private static String stateOf(ServerState server, int replicas, long silenceNanos) {
+    private static String stateOf(ServerState server, DiskState disk, int replicas, long silenceNanos) {
+        if (disk.getVerdict() != DiskState.Verdict.CONFIRMED) {
+            return disk.getVerdict() == DiskState.Verdict.OUTDATED
+                    ? "outdated"
+                    : disk.getAwaitedCount() > 0 ? "waiting" : "starting";
+        }
         boolean draining = server.server().getState() == Server.State.DRAINING;
         if (draining && replicas == 0) {
             return "drained";

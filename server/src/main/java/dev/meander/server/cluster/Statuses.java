@@ -67,7 +67,7 @@ final class Statuses {
         heardNanos = host.loop().nanos() - quietMillis * Timing.MILLI;
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
-        Problems problems = new Problems(policy, servers, roster.brokenLinks());
+        Problems problems = new Problems(policy, servers, roster.brokenLinks(), roster.unconfirmed());
         ledger.view(view -> Slices.each(
                 host.loop(),
                 view.ranges(),

@@ -8,6 +8,7 @@ import dev.meander.server.config.Setting;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
+import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,11 +83,11 @@ final class Peers {
 
     /** Whether the batch may be acted on. */
     boolean admit(PeerBatch batch) {
-        if (batch.getTo() != services.node() || !replicas.witness.admit(batch)) {
+        long now = services.loop().nanos();
+        if (batch.getTo() != services.node() || !replicas.rollback.admit(batch, now)) {
             return false;
         }
-        long now = services.loop().nanos();
-        long echoNanos = batch.getEchoBoot() == replicas.witness.boot() ? batch.getEchoNanos() : 0;
+        long echoNanos = batch.getEchoBoot() == replicas.rollback.boot() ? batch.getEchoNanos() : 0;
         if (echoNanos != 0) {
             replicas.pacer.echoed(now - echoNanos, batch.getHeldNanos());
         }
@@ -174,7 +175,9 @@ final class Peers {
     private void reconnect(Peer peer, long nowNanos) {
         peer.reconnectedNanos = nowNanos;
         String address = services.addressOf(peer.node);
-        if (address != null) {
+        Server server = services.map().server(peer.node);
+        // The address of a replaced disk is most often that of its successor, whose link is sound.
+        if (address != null && server != null && server.getState() != Server.State.REPLACED) {
             services.calls().disconnect(address);
         }
     }
@@ -191,9 +194,9 @@ final class Peers {
                     .setTo(peer.node)
                     .setDiskFull(!replicas.persistence.hasRoom())
                     .setDiskSlow(replicas.syncs.isSlow())
-                    .setStopping(stopping);
+                    .setStopping(stopping || replicas.rollback.isStuck());
             peer.sign(batch, services.loop().nanos());
-            replicas.witness.sign(batch);
+            replicas.rollback.sign(batch);
             services.counters().count(PEER_BATCHES);
             services.calls()
                     .send(

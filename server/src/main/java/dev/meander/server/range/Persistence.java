@@ -8,6 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
+import dev.meander.server.rollback.DiskPeers;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.LogBatch;
@@ -113,6 +114,12 @@ public final class Persistence {
         }
     }
 
+    void logBeat(long beat, Runnable synced) {
+        batch.setBeat(beat);
+        onSynced.add(synced);
+        replicas.flushSoon();
+    }
+
     void flushLog() {
         if (!onSynced.isEmpty()) {
             List<Runnable> callbacks = onSynced;
@@ -204,15 +211,14 @@ public final class Persistence {
     }
 
     private void saveNode() {
-        if (replicas.witness.takeChanged() || identityChanged) {
+        if (replicas.rollback.takeChanged() || identityChanged) {
             identityChanged = false;
-            NodeRecord node = NodeRecord.newBuilder()
+            NodeRecord.Builder node = NodeRecord.newBuilder()
                     .setFormat(SavedState.FORMAT)
                     .setNode(services.node())
-                    .setCluster(cluster)
-                    .addAllSightings(replicas.witness.sightings())
-                    .build();
-            changes.putRecord(SavedState.NODE_RECORD, node.toByteArray());
+                    .setCluster(cluster);
+            replicas.rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));
+            changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }
         if (savedMapPosition != services.map().position()) {
             savedMapPosition = services.map().position();

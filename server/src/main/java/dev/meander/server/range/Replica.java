@@ -25,7 +25,7 @@ public final class Replica {
     /** Why a replica takes no part in its group. */
     enum Standing {
         ACTIVE,
-        /** Read from a disk that peers have yet to confirm. */
+        /** On a disk that peers have yet to confirm, or have proved outdated. */
         UNCONFIRMED,
         /** Made by a split or a snapshot that no checkpoint holds yet, so a crash would undo it. */
         UNSAVED,
@@ -170,9 +170,13 @@ public final class Replica {
         boolean lost = role.lacksMajority(services.loop().nanos());
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
-                .setMessage("range " + id() + (lost ? " has no majority" : " is not led here"))
+                .setMessage("range " + id() + (lost ? " has no majority" : " is not led here") + whyStuck())
                 .addHints(hint())
                 .build();
+    }
+
+    private String whyStuck() {
+        return replicas.rollback.isStuck() ? "; " + replicas.whyStuck() : "";
     }
 
     Services services() {

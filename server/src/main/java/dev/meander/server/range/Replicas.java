@@ -2,6 +2,7 @@ package dev.meander.server.range;
 
 import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
+import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -11,7 +12,10 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.rollback.DiskPeers;
+import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.storage.Disk;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
@@ -21,16 +25,22 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.SnapshotChunk;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All the replicas on one server, which never overlap: their birth, their removal, and their turns to work. */
 public final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
     final Services services;
     final RangeState.Factory states;
     final Cadence cadence;
@@ -39,7 +49,7 @@ public final class Replicas {
     final Rounds rounds;
     public final Pulse pulse;
     final Persistence persistence;
-    final Witness witness;
+    public final RollbackDetector rollback;
     final Peers peers;
     final Residency residency;
     public final Strain strain;
@@ -58,9 +68,9 @@ public final class Replicas {
 
     private boolean importing;
 
-    /** {@code staleDisk} is told when a peer proves that this disk has gone back in time. */
+    /** {@code refuse} stops the server for good, with a message for the operator. */
     public Replicas(
-            Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> staleDisk) {
+            Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> refuse) {
         this.services = services;
         this.states = states;
         this.cadence = Cadence.of(services.settings());
@@ -69,7 +79,12 @@ public final class Replicas {
         this.pacer = new Pacer(maxPaceMicros * 1000, syncs::usualNanos);
         this.rounds = new Rounds(services.loop(), new RoundOutput());
         this.pulse = new Pulse(services.loop(), services.clock(), maxPaceMicros, pacer::paceNanos, rounds::addTask);
-        this.witness = new Witness(this, disk, saved.node(), staleDisk);
+        this.rollback = new RollbackDetector(
+                new DiskOwner(disk, refuse),
+                services.settings(),
+                saved.node(),
+                services.loop().random().nextLong(1, Long.MAX_VALUE),
+                services.loop().nanos());
         this.persistence = new Persistence(this, disk, saved.node());
         this.peers = new Peers(this);
         this.residency = new Residency(this);
@@ -87,7 +102,6 @@ public final class Replicas {
         }
         // That checkpoint also writes their pending changes into their own records again.
         saved.pendingRecords().forEach(persistence.changes()::deleteRecord);
-        witness.begin();
     }
 
     public Persistence persistence() {
@@ -103,7 +117,19 @@ public final class Replicas {
     }
 
     public boolean confirmed() {
-        return witness.confirmed();
+        return rollback.confirmed();
+    }
+
+    /** For people, while {@link RollbackDetector#isStuck}. */
+    public String whyStuck() {
+        String name = services.nameOf(services.node());
+        DiskState state = rollback.state();
+        if (state.getVerdict() == DiskState.Verdict.OUTDATED) {
+            return "the disk of " + name + " is an old copy";
+        }
+        return name + " waits for "
+                + state.getAwaitedList().stream().map(services::nameOf).sorted().collect(Collectors.joining(", "))
+                + " to confirm that its disk is not an old copy; if that cannot be, run `meander recover`";
     }
 
     public @Nullable Replica get(long range) {
@@ -156,7 +182,7 @@ public final class Replicas {
     }
 
     public void receive(PeerBatch batch) {
-        if (peers.admit(batch)) {
+        if (peers.admit(batch) && confirmed()) {
             inbox.deliver(batch);
         }
     }
@@ -196,7 +222,7 @@ public final class Replicas {
         boolean turn = ++ticks % cadence.turn() == 0;
         strain.tick(now);
         pacer.tick(strain.busy());
-        witness.tick(now);
+        rollback.tick(now);
         syncs.tick();
         boolean all = !peers.tick(now) || turn;
         if (all || stirring) {
@@ -215,7 +241,7 @@ public final class Replicas {
     }
 
     private void tick(Replica replica, long nowNanos, boolean evenIfIdle) {
-        if (replica.standing == Standing.UNCONFIRMED && witness.confirms(replica)) {
+        if (replica.standing == Standing.UNCONFIRMED && confirmed()) {
             activate(replica);
         }
         if (replica.standing == Standing.ACTIVE && (evenIfIdle || !replica.idle)) {
@@ -270,7 +296,7 @@ public final class Replicas {
 
     /** Removes the replica if the map proves that it has left its range, or its range has been absorbed. */
     void removeIfGarbage(Replica replica) {
-        if (replica.standing != Standing.REMOVED && isSuperseded(replica.descriptor(), replica.self())) {
+        if (confirmed() && replica.standing != Standing.REMOVED && isSuperseded(replica.descriptor(), replica.self())) {
             Replica left = get(replica.descriptor().getFrozenInto());
             // A left neighbour that has yet to apply the merge needs these rows.
             if (left == null
@@ -333,6 +359,77 @@ public final class Replicas {
         replica.standing = Standing.ACTIVE;
         replica.wake();
         inbox.redeliver(replica);
+    }
+
+    private final class DiskOwner implements RollbackDetector.Owner {
+        private final Disk disk;
+        private final Consumer<String> refuse;
+
+        DiskOwner(Disk disk, Consumer<String> refuse) {
+            this.disk = disk;
+            this.refuse = refuse;
+        }
+
+        @Override
+        public long syncedBatches() {
+            return disk.syncedBatches();
+        }
+
+        @Override
+        public void logBeat(long beat, Runnable synced) {
+            persistence.logBeat(beat, synced);
+        }
+
+        @Override
+        public PeerBatch.Builder batchTo(long node, boolean urgent) {
+            return peers.to(node, urgent ? Peers.Urgency.ROUND : Peers.Urgency.BEAT);
+        }
+
+        @Override
+        public DiskPeers peers() {
+            List<Members> groups = new ArrayList<>();
+            for (Replica replica : all()) {
+                ClusterMap.Route route = services.map().route(replica.span().start());
+                if (confirmed()
+                        || route == null
+                        || route.range().getGeneration() <= replica.descriptor().getGeneration()) {
+                    groups.add(replica.descriptor().getMembers());
+                    groups.add(replica.raft().members());
+                }
+            }
+            if (!confirmed()) {
+                // The ranges may have changed while this server was down, and an old copy may lack some altogether.
+                services.map().routes(Span.ALL).stream()
+                        .filter(route -> Wire.replicaOn(route.range(), services.node()) != 0)
+                        .forEach(route -> groups.add(route.range().getMembers()));
+            }
+            return DiskPeers.of(services.node(), groups, services.map());
+        }
+
+        @Override
+        public void sawOutdated(long node) {
+            services.counters().count(STALE_DISKS_SEEN);
+        }
+
+        @Override
+        public void outdated(long prover) {
+            LOG.warn(
+                    "this disk is an old copy: {} has seen it further on. It serves nothing, and is set aside once its"
+                            + " ranges have a majority without it",
+                    services.nameOf(prover));
+            for (Replica replica : List.copyOf(all())) {
+                replica.standing = Standing.UNCONFIRMED;
+                replica.resign();
+            }
+        }
+
+        @Override
+        public void forked(long node) {
+            refuse.accept(
+                    services.nameOf(node) + " has gone on from an old copy of its disk while this server was away,"
+                            + " so this folder may hold writes that the cluster has lost. It has not been touched. Keep it, and"
+                            + " start this server with an empty one");
+        }
     }
 
     private final class RoundOutput implements Rounds.Output {

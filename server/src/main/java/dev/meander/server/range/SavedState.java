@@ -40,8 +40,11 @@ public record SavedState(
     public static SavedState read(Disk disk, RandomGenerator random) {
         Disk.Recovered recovered = disk.recover();
         Map<Long, List<RaftState>> logged = new HashMap<>();
-        for (byte[] batch : recovered.batches()) {
-            for (LogBatch.Record record : Protos.parse(LogBatch.parser(), batch).getRecordsList()) {
+        long beat = 0;
+        for (byte[] bytes : recovered.batches()) {
+            LogBatch batch = Protos.parse(LogBatch.parser(), bytes);
+            beat = Math.max(beat, batch.getBeat());
+            for (LogBatch.Record record : batch.getRecordsList()) {
                 logged.computeIfAbsent(record.getRange(), range -> new ArrayList<>())
                         .add(record.getChange());
             }
@@ -79,6 +82,7 @@ public record SavedState(
                         .build());
             }
         }
+        node = node.toBuilder().setBeat(Math.max(beat, node.getBeat())).build();
         return new SavedState(node, servers, replicas, removed, pendingRecords);
     }
 }

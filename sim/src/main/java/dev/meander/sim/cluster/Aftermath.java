@@ -56,6 +56,7 @@ public final class Aftermath {
                 "every call to end",
                 PATIENCE_SECONDS,
                 () -> cluster.clients.stream().allMatch(client -> client.running() == 0));
+        LostDisks.giveUpIfAwaited(cluster);
         RestCheck rest = new RestCheck(cluster);
         rest.awaitRest(PATIENCE_SECONDS);
         routing.start();

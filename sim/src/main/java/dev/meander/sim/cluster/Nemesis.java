@@ -336,6 +336,7 @@ public final class Nemesis {
         repairAll();
         // A pause inside a task, or a slow sync, may have only just begun.
         world.runFor(3 * SECONDS);
+        LostDisks.giveUpIfAwaited(cluster);
         cluster.await("full replication", 120, cluster::fullyReplicated);
         meddler.start();
     }

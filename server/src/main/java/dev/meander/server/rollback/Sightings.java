@@ -1,0 +1,82 @@
+package dev.meander.server.rollback;
+
+import dev.meander.wire.NodeRecord.Sighting;
+import dev.meander.wire.PeerBatch;
+import dev.meander.wire.Testimony;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
+/** How far this server has seen the disks of others get. */
+final class Sightings {
+    /** Batches that queued during a pause are read within this many ticks of its end. */
+    private static final int BACKLOG_TICKS = 3;
+
+    private final Map<Long, Sighting> byNode = new HashMap<>();
+    /** The nodes that have been sighted since this process last started or was paused. */
+    private final Set<Long> firstHand = new HashSet<>();
+
+    private final long tickNanos;
+    private long awakeNanos;
+    private long backlogEndNanos;
+
+    Sightings(List<Sighting> saved, long tickNanos, long nowNanos) {
+        saved.forEach(sighting -> byNode.put(sighting.getNode(), sighting));
+        this.tickNanos = tickNanos;
+        this.awakeNanos = nowNanos;
+        this.backlogEndNanos = nowNanos;
+    }
+
+    /** To be called on every tick and before every batch. A gap of a whole beat between two calls is a pause. */
+    void noteAwake(long nowNanos) {
+        if (nowNanos - awakeNanos > RollbackDetector.BEAT_TICKS * tickNanos) {
+            firstHand.clear();
+            backlogEndNanos = nowNanos + BACKLOG_TICKS * tickNanos;
+        }
+        awakeNanos = nowNanos;
+    }
+
+    /** The default instance for a node that has never been sighted. */
+    Sighting of(long node) {
+        return byNode.getOrDefault(node, Sighting.getDefaultInstance());
+    }
+
+    /** Takes a batch from a confirmed server that is not behind its sighting. Returns whether there is more to save. */
+    boolean record(PeerBatch batch) {
+        long node = batch.getFrom();
+        if (awakeNanos >= backlogEndNanos) {
+            firstHand.add(node);
+        }
+        Sighting seen = of(node);
+        if (seen.getBoot() == batch.getBoot()
+                && seen.getSyncs() == batch.getSyncs()
+                && seen.getBeat() >= batch.getBeat()) {
+            return false;
+        }
+        byNode.put(
+                node,
+                Sighting.newBuilder()
+                        .setNode(node)
+                        .setBoot(batch.getBoot())
+                        .setSyncs(batch.getSyncs())
+                        .setBeat(batch.getBeat())
+                        .build());
+        return true;
+    }
+
+    Testimony testimony(long node, long boot) {
+        Testimony.Builder testimony = Testimony.newBuilder().setBoot(boot).setFirstHand(firstHand.contains(node));
+        Sighting seen = byNode.get(node);
+        return (seen == null ? testimony : testimony.setBeat(seen.getBeat())).build();
+    }
+
+    Collection<Sighting> without(LongPredicate gone) {
+        byNode.keySet().removeIf(gone::test);
+        firstHand.removeIf(gone::test);
+        return byNode.values();
+    }
+}

@@ -1,0 +1,41 @@
+/**
+ * Detects a disk that has gone back in time: a restored copy, a lost tail of the log, or a machine restored with its
+ * memory. Such a disk looks sound from inside, but has forgotten votes and acknowledgements that Raft relies on. So a
+ * starting server takes part in nothing until other servers have vouched for its disk.
+ *
+ * <h2>The evidence</h2>
+ *
+ * A server acknowledges nothing before a log sync, and every batch to a peer carries its count of syncs. Each server
+ * keeps the highest count that it has seen of each other, its <em>sighting</em>. A disk whose count is below a sighting
+ * is <em>outdated</em>. That proof is certain, but a peer that was down, paused or cut off has no proof to give, so its
+ * silence on the matter means nothing.
+ *
+ * <p>To tell the two apart a server logs a numbered <em>beat</em> about once a second, while some peer answers it, and
+ * tells all its peers of each. A sighting is <em>current</em> if it has the disk's last beat or nearly so. A peer that
+ * lost touch earlier than that has an older one.
+ *
+ * <h2>When a disk is confirmed</h2>
+ *
+ * <ol>
+ *   <li><b>Every other voter of its ranges has answered.</b> Whatever was committed with this disk's help was committed
+ *       with one of them.
+ *   <li><b>A peer has a current sighting at first hand:</b> it has run, without a pause, since it made the sighting. A
+ *       disk that had gone on further would have told it so, unless the link between them broke just then.
+ *   <li><b>More than half of its peers have current sightings.</b> This is for a loss of power, after which no sighting
+ *       is at first hand. Had the disk gone on, all of those peers must have lost touch with it at the one moment that
+ *       the copy was made. A server with few peers adds <em>watchers</em>, so that one dead server is not half of them.
+ * </ol>
+ *
+ * The last two apply only after {@code start.confirm-ms}, so that any peer with proof is heard first. Otherwise the
+ * server waits, and says for whom. Only confirmed servers are sighted, or an old copy could gain a current sighting by
+ * starting twice.
+ *
+ * <h2>The limit</h2>
+ *
+ * A copy is wrongly confirmed if (1) the peers that vouch lost touch with the server within a few beats of the copy's
+ * making, (2) the server went on and was then set back to that copy, and (3) every peer that saw it go on is away. To
+ * the peers that vouch this looks exactly like a server that lost power at that moment. When one of the absent returns
+ * with proof, the ranges may have <em>forked</em>: each side holds writes that the other lacks. The server that returns
+ * then refuses to run, so that Raft does not overwrite its copy.
+ */
+package dev.meander.server.rollback;

@@ -1,0 +1,274 @@
+package dev.meander.server.rollback;
+
+import static dev.meander.wire.DiskState.Verdict.CONFIRMED;
+import static dev.meander.wire.DiskState.Verdict.OUTDATED;
+import static dev.meander.wire.DiskState.Verdict.WAITING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.server.config.Settings;
+import dev.meander.wire.DiskState;
+import dev.meander.wire.NodeRecord;
+import dev.meander.wire.PeerBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Detectors that are wired straight to each other, each a peer of all the rest. */
+class RollbackDetectorTest {
+    private static final long TICK_NANOS = 100_000_000;
+
+    private final List<Server> servers = new ArrayList<>();
+    private long now;
+    private long boots;
+
+    private record Image(NodeRecord record, long syncs) {}
+
+    private final class Server implements RollbackDetector.Owner {
+        final long id = servers.size();
+        final Map<Long, PeerBatch.Builder> outbox = new TreeMap<>();
+        RollbackDetector detector;
+        long syncs;
+        boolean running;
+        boolean cutOff;
+        boolean forked;
+
+        Image copy() {
+            NodeRecord.Builder record = NodeRecord.newBuilder().setCluster(1);
+            detector.save(record, node -> false);
+            return new Image(record.build(), syncs);
+        }
+
+        void start(Image image) {
+            syncs = image.syncs;
+            running = true;
+            outbox.clear();
+            detector = new RollbackDetector(this, new Settings(Map.of()), image.record, ++boots, now);
+        }
+
+        void restart() {
+            start(copy());
+        }
+
+        DiskState.Verdict verdict() {
+            return detector.state().getVerdict();
+        }
+
+        PeerBatch signed(long to) {
+            PeerBatch.Builder batch = batchTo(to, true).setFrom(id).setTo(to);
+            outbox.remove(to);
+            detector.sign(batch);
+            return batch.build();
+        }
+
+        @Override
+        public long syncedBatches() {
+            return syncs;
+        }
+
+        @Override
+        public void logBeat(long beat, Runnable synced) {
+            syncs++;
+            synced.run();
+        }
+
+        @Override
+        public PeerBatch.Builder batchTo(long node, boolean urgent) {
+            return outbox.computeIfAbsent(node, key -> PeerBatch.newBuilder());
+        }
+
+        @Override
+        public DiskPeers peers() {
+            Set<Long> others = new TreeSet<>();
+            servers.stream().filter(other -> other.id != id).forEach(other -> others.add(other.id));
+            return new DiskPeers(others, Set.of());
+        }
+
+        @Override
+        public void sawOutdated(long node) {}
+
+        @Override
+        public void outdated(long prover) {}
+
+        @Override
+        public void forked(long node) {
+            forked = true;
+            running = false;
+        }
+    }
+
+    private Server cluster(int size) {
+        for (int i = 0; i < size; i++) {
+            servers.add(new Server());
+        }
+        servers.forEach(server -> server.start(new Image(NodeRecord.getDefaultInstance(), 0)));
+        run(10);
+        return servers.getFirst();
+    }
+
+    private void run(int seconds) {
+        for (int tick = 0; tick < 10 * seconds; tick++) {
+            now += TICK_NANOS;
+            for (Server from : servers) {
+                if (from.running) {
+                    from.detector.tick(now);
+                    List.copyOf(from.outbox.keySet()).forEach(to -> deliver(from, from.signed(to)));
+                }
+            }
+        }
+    }
+
+    private void deliver(Server from, PeerBatch batch) {
+        Server to = servers.get((int) batch.getTo());
+        if (to.running && !to.cutOff && !from.cutOff) {
+            var _ = to.detector.admit(batch, now);
+        }
+    }
+
+    @Test
+    void theWordOfAllPeersConfirmsAtOnce() {
+        Server first = cluster(3);
+        servers.forEach(Server::restart);
+        assertThat(first.verdict()).isEqualTo(WAITING);
+        run(1);
+        assertThat(servers).allMatch(server -> server.verdict() == CONFIRMED);
+        assertThat(first.detector.vouchedFirstHandBy(1)).isFalse();
+    }
+
+    @Test
+    void oneMissingSyncIsEnoughToBeOutdatedForGood() {
+        Server first = cluster(3);
+        Image copy = first.copy();
+        first.syncs++;
+        deliver(first, first.signed(1));
+        first.start(copy);
+        run(1);
+        assertThat(first.verdict()).isEqualTo(OUTDATED);
+
+        servers.get(1).running = false;
+        first.restart();
+        run(10);
+        assertThat(first.verdict()).isEqualTo(OUTDATED);
+    }
+
+    @Test
+    void aPeerThatRanThroughoutVouchesAloneOnceTheOthersHaveHadTheirTime() {
+        Server first = cluster(3);
+        servers.get(2).running = false;
+        first.running = false;
+        run(100);
+        first.restart();
+        run(2);
+        assertThat(first.verdict()).isEqualTo(WAITING);
+        run(2);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+        assertThat(first.detector.vouchedFirstHandBy(1)).isTrue();
+    }
+
+    @Test
+    void aPeerThatWasPausedSinceDoesNot() {
+        Server first = cluster(3);
+        servers.forEach(server -> server.running = false);
+        run(2);
+        servers.get(1).running = true;
+        first.restart();
+        run(10);
+        assertThat(first.detector.state().getAwaitedList()).containsExactly(2L);
+    }
+
+    @Test
+    void aPeerThatLostTouchBeforeTheDiskStoppedDoesNot() {
+        Server first = cluster(3);
+        servers.get(1).cutOff = true;
+        run(3);
+        servers.get(2).running = false;
+        servers.get(1).cutOff = false;
+        first.restart();
+        run(10);
+        assertThat(first.detector.state().getAwaitedList()).containsExactly(2L);
+    }
+
+    @Test
+    void aServerThatNobodyHearsLogsNoBeatsAndSoCanStillBeVouchedFor() {
+        Server first = cluster(3);
+        servers.get(2).running = false;
+        first.cutOff = true;
+        run(100);
+        first.cutOff = false;
+        first.restart();
+        run(4);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @Test
+    void afterALossOfPowerHalfOfThePeersAreTooFew() {
+        Server first = cluster(5);
+        servers.forEach(server -> server.running = false);
+        servers.subList(0, 3).forEach(Server::restart);
+        run(10);
+        assertThat(first.detector.state().getAwaitedList()).containsExactly(3L, 4L);
+        servers.get(3).restart();
+        run(1);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @Test
+    void aMajorityThatWentDownEarlierDoesNotCount() {
+        Server first = cluster(5);
+        servers.subList(1, 4).forEach(server -> server.running = false);
+        run(10);
+        servers.get(4).running = false;
+        servers.subList(0, 4).forEach(Server::restart);
+        run(10);
+        assertThat(first.detector.state().getAwaitedList()).containsExactly(4L);
+    }
+
+    @Test
+    void aMachineThatIsRestoredWithItsMemoryIsNotListenedToAndLearnsWhy() {
+        Server first = cluster(3);
+        long earlier = first.syncs;
+        first.syncs += 100;
+        run(1);
+        first.syncs = earlier;
+        assertThat(servers.get(1).detector.admit(first.signed(1), now)).isFalse();
+        deliver(servers.get(1), servers.get(1).signed(0));
+        assertThat(first.verdict()).isEqualTo(OUTDATED);
+    }
+
+    @Test
+    void aLateBatchCondemnsNobody() {
+        Server first = cluster(3);
+        PeerBatch late = first.signed(1);
+        run(3);
+        deliver(first, late);
+        run(1);
+        first.restart();
+        run(3);
+        deliver(first, late);
+        run(1);
+        assertThat(servers).allMatch(server -> server.verdict() == CONFIRMED && !server.forked);
+    }
+
+    @Test
+    void theServerThatHoldsWhatAWronglyConfirmedDiskLostStops() {
+        Server first = cluster(3);
+        Server ahead = servers.get(2);
+        servers.get(1).cutOff = true;
+        Image copy = first.copy();
+        run(10);
+        ahead.running = false;
+        servers.get(1).cutOff = false;
+        first.start(copy);
+        run(100);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+
+        ahead.restart();
+        run(1);
+        assertThat(ahead.forked).isTrue();
+        assertThat(ahead.verdict()).isEqualTo(WAITING);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.meander.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.World;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.Server;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers that start before their volumes are mounted. */
+class EmptyFolderScenarioTest {
+    @ParameterizedTest
+    @CsvSource({"1, 10", "2, 10", "3, 10", "4, 300", "5, 300"})
+    void twoSoundDisksServeAgainAfterEmptyFoldersHaveTakenTheirNames(long seed, int secondsEmpty) {
+        Stage stage = new Stage(seed, 9, Map.of("range.max-items", "20"));
+        stage.populate(200);
+        stage.rest();
+        List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
+        List<Machine> two = stage.cluster.ranges(Span.GROUND).stream()
+                .map(range -> stage.cluster.holders(range).stream()
+                        .filter(machine -> !control.contains(machine))
+                        .limit(2)
+                        .toList())
+                .filter(machines -> machines.size() == 2)
+                .findFirst()
+                .orElseThrow();
+        two.forEach(machine -> machine.stop(false));
+        List<DiskImage> volumes =
+                two.stream().map(machine -> machine.drive.image).toList();
+        two.forEach(Machine::wipe);
+        two.forEach(Machine::start);
+        stage.world.runFor(secondsEmpty * World.SECONDS);
+        assertThat(two).allMatch(machine -> machine.host().cluster() != 0);
+
+        for (int i = 0; i < 2; i++) {
+            two.get(i).stop(false);
+            two.get(i).drive.image = volumes.get(i);
+        }
+        two.forEach(Machine::start);
+        stage.cluster.await(
+                "every item",
+                30,
+                () -> stage.client.readNow(Question.export(List.of())).hits().size() == 200);
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aReplacedDiskIsWrittenOffOnlyOnceNoRangeNamesIt(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("range.max-items", "20"));
+        stage.populate(100);
+        Machine replaced = stage.cluster.machines.getLast();
+        long old = replaced.host().self().getId();
+        replaced.stop(false);
+        replaced.wipe();
+        replaced.start();
+        stage.cluster.await("the write-off", 60, () -> {
+            Server listed = stage.cluster.machines.getFirst().host().map().server(old);
+            return listed != null && listed.getState() == Server.State.GONE;
+        });
+        List<RangeDescriptor> ranges = stage.cluster.ranges(Span.ALL);
+        assertThat(ranges).allMatch(range -> Wire.replicaOn(range, old) == 0);
+        stage.finish();
+    }
+}

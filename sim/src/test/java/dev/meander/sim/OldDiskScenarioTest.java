@@ -1,0 +1,198 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Result;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.Violation;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who may vouch for a disk that could be an old copy, and who may not. */
+class OldDiskScenarioTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+
+    private Stage stage;
+    private Machine n1;
+    private Machine n2;
+    private Machine n3;
+
+    private void threeServers(long seed) {
+        stage = new Stage(seed, 3, Map.of());
+        n1 = stage.cluster.machines.get(0);
+        n2 = stage.cluster.machines.get(1);
+        n3 = stage.cluster.machines.get(2);
+        stage.put(bike(0), PLACE);
+        stage.world.runFor(3 * SECONDS);
+    }
+
+    private Result search() {
+        return stage.client.readNow(Question.search(new Area.Circle(PLACE, 0)));
+    }
+
+    private void awaitItems(int items) {
+        stage.cluster.await("an answer", 20, () -> search().hits().size() == items);
+    }
+
+    /** Returns what brings it back. */
+    private Runnable takeAway(Machine machine, String how) {
+        if (how.equals("down")) {
+            machine.stop(false);
+            return machine::start;
+        }
+        Runnable resume = how.equals("paused") ? machine.pause() : () -> {};
+        Runnable reconnect = stage.cluster.network.separate(List.of(machine.computer), stage.cluster.computers());
+        return () -> {
+            // What was sent to it meanwhile would give the old disk away.
+            stage.cluster.network.resetLinks(1);
+            reconnect.run();
+            resume.run();
+        };
+    }
+
+    /** n1 and n2 take ten writes and stop, and n1 goes back to the copy. */
+    private void goOnAndRestore(DiskImage copy) {
+        stage.world.runFor(4 * SECONDS);
+        IntStream.rangeClosed(1, 10).forEach(number -> stage.put(bike(number), PLACE));
+        stage.world.runFor(SECONDS);
+        n1.stop(true);
+        n2.stop(true);
+        n1.restore(copy);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, down, 0", "2, down, 4", "3, paused, 0", "4, paused, 4", "5, cut off, 4", "6, cut off, 4"})
+    void aPeerThatWasAwayCannotVouch(long seed, String how, int secondsToCopy) {
+        threeServers(seed);
+        Runnable back = takeAway(n3, how);
+        stage.world.runFor(secondsToCopy * SECONDS);
+        goOnAndRestore(n1.drive.image.copy());
+        back.run();
+        n1.start();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("waits for n2");
+        assertThat(stage.client.writeNow(Edit.put(bike(11), PLACE)).saved()).isFalse();
+
+        n1.stop(false);
+        n1.start();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(search().error()).as("after a second start").isNotNull();
+
+        n2.start();
+        awaitItems(11);
+        assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aCopyOfAnIdleDiskIsFoundOutByAPeerThatIsCutOffLater(long seed) {
+        threeServers(seed);
+        stage.world.runFor(60 * SECONDS);
+        DiskImage copy = n1.drive.image.copy();
+        stage.world.runFor(3 * SECONDS);
+        Runnable back = takeAway(n3, "cut off");
+        goOnAndRestore(copy);
+        back.run();
+        n1.start();
+        stage.world.runFor(20 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("n1 is an old copy");
+        assertThat(stage.world.counts()).as("while n2 may be lost").doesNotContainKey("disk.given-up");
+
+        n2.start();
+        awaitItems(11);
+        assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 20", "5, 20"})
+    void twoServeWhileOneOfThemRunsThroughout(long seed, int secondsBetween) {
+        threeServers(seed);
+        n3.stop(true);
+        stage.world.runFor(secondsBetween * SECONDS);
+        int items = 1;
+        for (Machine restarted : List.of(n1, n2, n1)) {
+            restarted.stop(true);
+            stage.world.runFor(30 * SECONDS);
+            restarted.start();
+            awaitItems(items);
+            stage.world.runFor(2 * SECONDS);
+            stage.put(bike(items++), PLACE);
+        }
+        n3.start();
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void threeServersThatAllRestartedWaitForTheThird(long seed) {
+        threeServers(seed);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        n1.start();
+        n2.start();
+        stage.world.runFor(60 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("waits for n3");
+        n3.start();
+        awaitItems(1);
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4, 1", "2, 6, 2", "3, 12, 3", "4, 12, 3"})
+    void aLargerClusterComesBackFromALossOfPowerWithAFewServersDead(long seed, int servers, int dead) {
+        stage = new Stage(seed, servers, Map.of("range.max-items", "20"));
+        stage.put(bike(0), PLACE);
+        IntStream.rangeClosed(1, 100).forEach(number -> stage.put(bike(number), stage.town.place()));
+        stage.rest();
+        stage.world.runFor(3 * SECONDS + seed * 170 * MILLIS);
+        List<Machine> lost = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL)).stream()
+                .limit(1)
+                .flatMap(one -> stage.cluster.machines.stream()
+                        .filter(machine -> machine.zone().equals(one.zone())))
+                .limit(dead)
+                .toList();
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.stream()
+                .filter(machine -> !lost.contains(machine))
+                .forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(stage.cluster.running()).allMatch(machine -> machine.host().confirmed());
+        assertThat(stage.client.readNow(Question.export(List.of())).hits()).hasSize(101);
+        lost.forEach(Machine::start);
+        stage.finish();
+    }
+
+    /** The limit: n3 cannot tell this from n1 and n2 losing power at the moment of the copy. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aCopyMadeAsTheOnlyPeerLeftWasCutOffIsMissedButHarmsNoOtherCopy(long seed) {
+        threeServers(seed);
+        Runnable back = takeAway(n3, "cut off");
+        goOnAndRestore(n1.drive.image.copy());
+        back.run();
+        n1.start();
+        awaitItems(1);
+        IntStream.range(20, 120).forEach(number -> stage.put(bike(number), PLACE));
+
+        DiskImage before = n2.drive.image.copy();
+        n2.start();
+        assertThatThrownBy(() -> stage.world.runFor(10 * SECONDS))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("n2: n1 has gone on from an old copy");
+        assertThat(n2.drive.image.rows(Span.ALL)).isEqualTo(before.rows(Span.ALL));
+    }
+}
