@@ -44,6 +44,9 @@ public record Bench(
         Supplier<List<ProcessHandle>> servers,
         ObjIntConsumer<Tally> onSecond) {
     private static final long SECOND = 1_000_000_000;
+    /** What one thread generates with time to spare. Fewer lanes make larger bursts, for which clients wake less often. */
+    private static final int LANE_RATE = 100_000;
+
     private static final int PROBES = 500;
     private static final long STRAGGLER_MILLIS = 300;
 
@@ -66,12 +69,16 @@ public record Bench(
     Run run(Workload workload, @Nullable Instant start, ClusterWatch watch) throws InterruptedException {
         int seconds = (int) Math.ceilDiv(workload.durationNanos(), SECOND);
         Sampler sampler = new Sampler(workload, checksPerSecond);
+        Scores scores = new Scores(timeout, watch, seconds);
         List<Lane> lanes = new ArrayList<>();
         List<Iterator<Operation>> operations = new ArrayList<>();
-        for (MeanderClient client : clients) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int lanesEach = Math.clamp((long) Math.ceil(workload.peakRate() / LANE_RATE / clients.size()), 1, cores);
+        while (lanes.size() < lanesEach * clients.size()) {
+            MeanderClient client = clients.get(lanes.size() % clients.size());
             Futures.getUnchecked(client.async().ready());
-            operations.add(workload.operations(lanes.size(), clients.size()));
-            lanes.add(new Lane(client.async(), timeout, sampler, watch, seconds));
+            operations.add(workload.operations(lanes.size(), lanesEach * clients.size()));
+            lanes.add(new Lane(client.async(), timeout, sampler, scores));
         }
         // What loading or an earlier run left on the heap would otherwise be collected in this run's time.
         System.gc();
@@ -91,13 +98,13 @@ public record Bench(
                     return null;
                 }));
             }
-            timeline = follow(lanes, driving, watch, origin, seconds);
+            timeline = follow(scores, driving, watch, origin, seconds);
             driving.forEach(Futures::getUnchecked);
         } finally {
             threads.shutdownNow();
         }
         for (int second = 0; second < seconds; second++) {
-            timeline.get(second).add(sum(lanes, second));
+            timeline.get(second).add(scores.second(second));
         }
         History history =
                 new History(workload, lanes.stream().map(lane -> lane.writes).toList());
@@ -105,11 +112,11 @@ public record Bench(
         if (timeline.stream().allMatch(tally -> tally.count(Count.QUERIES) == 0)) {
             sightings = probe(workload, history, origin);
         }
-        return judge(workload, lanes, history, sightings, timeline);
+        return judge(workload, scores, history, sightings, timeline);
     }
 
     /** Returns each second's CPU time and gauges. */
-    private List<Tally> follow(List<Lane> lanes, List<Future<?>> driving, ClusterWatch watch, long origin, int seconds)
+    private List<Tally> follow(Scores scores, List<Future<?>> driving, ClusterWatch watch, long origin, int seconds)
             throws InterruptedException {
         CpuMeter ownCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
         CpuMeter serverCpu = new CpuMeter(servers);
@@ -124,16 +131,10 @@ public record Bench(
             if (second >= 0) {
                 timeline.add(readings);
                 Thread.sleep(STRAGGLER_MILLIS);
-                onSecond.accept(sum(lanes, second), second);
+                onSecond.accept(scores.second(second), second);
             }
         }
         return timeline;
-    }
-
-    private static Tally sum(List<Lane> lanes, int second) {
-        Tally sum = new Tally();
-        lanes.forEach(lane -> lane.addSecondTo(second, sum));
-        return sum;
     }
 
     /** A run of writes alone has no answers to check, so it asks for some once the timing is over. */
@@ -148,22 +149,17 @@ public record Bench(
     }
 
     private static Run judge(
-            Workload workload, List<Lane> lanes, History history, List<Sighting> sightings, List<Tally> timeline) {
+            Workload workload, Scores scores, History history, List<Sighting> sightings, List<Tally> timeline) {
         List<String> wrong = sightings.parallelStream()
                 .flatMap(sighting -> sighting.judge(workload, history).stream())
                 .toList();
         Tally untimed = new Tally();
         untimed.add(Count.CHECKED, sightings.size());
         untimed.add(Count.WRONG, wrong.size());
-        untimed.add(
-                Count.WARM_UP_ERRORS,
-                lanes.stream().mapToLong(Lane::warmUpErrors).sum());
+        untimed.add(Count.WARM_UP_ERRORS, scores.warmUpErrors());
         List<String> problems = Stream.concat(
                         wrong.stream().limit(Result.MAX_PROBLEMS).map(what -> "wrong: " + what),
-                        lanes.stream()
-                                .flatMap(lane -> lane.errors().stream())
-                                .distinct()
-                                .limit(Result.MAX_PROBLEMS))
+                        scores.errors().limit(Result.MAX_PROBLEMS))
                 .toList();
         return new Run(workload, new Result(workload.durationNanos() / 1e9, timeline, untimed, problems), history);
     }

@@ -3,10 +3,12 @@ package dev.meander.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.meander.bench.world.Shard;
+import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.ClusterOptions;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,11 +27,11 @@ final class ClientsOptions {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
-    @Option(
-            names = "--clients",
-            paramLabel = "N",
-            description = "Client instances, each with its own thread. Default: one for eight cores, 4 at most.")
-    private int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    @Option(names = "--clients", paramLabel = "N", description = "Client instances. Default: 1.")
+    private int count = 1;
+
+    @Option(names = "--threads", paramLabel = "N", description = "The most threads of each. Default: the client's own.")
+    private @Nullable Integer threads;
 
     @Option(names = "--shard", paramLabel = "I/N", description = "Do part I (from 0) of the work of N processes.")
     private String shard = Shard.WHOLE.toString();
@@ -43,10 +45,12 @@ final class ClientsOptions {
 
     Clients connect() {
         checkArgument(count >= 1 && count <= MAX_CLIENTS, "--clients must be from 1 to %s", MAX_CLIENTS);
+        ClientOptions usual = cluster.clientOptions().withHedging(!noHedging);
+        ClientOptions options = threads == null ? usual : usual.withThreads(threads);
         Clients clients = new Clients(new ArrayList<>());
         try {
             while (clients.all().size() < count) {
-                clients.all().add(cluster.connect(cluster.clientOptions().withHedging(!noHedging)));
+                clients.all().add(cluster.connect(options));
             }
             return clients;
         } catch (RuntimeException e) {

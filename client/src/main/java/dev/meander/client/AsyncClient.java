@@ -1,6 +1,5 @@
 package dev.meander.client;
 
-import dev.meander.client.routing.Cluster;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
@@ -17,44 +16,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
  * The asynchronous client. No method throws or blocks: futures fail with a {@link MeanderException}. They complete on
- * the client's loop, so what depends on them must not block either. Writes of one item apply in the order of the calls.
+ * one of the client's threads, so what depends on them must not block either. Writes of one item apply in the order of the calls.
  */
 public final class AsyncClient implements AutoCloseable {
     static final String CLOSED = "the client is closed";
 
-    /** Each is some hundreds of microseconds of work, over which a pass's system calls are spread thin. */
-    private static final int READS_PER_PASS = 128;
-
-    private static final int WRITES_PER_PASS = 1024;
-
-    private final Loop loop;
-    private final BooleanSupplier onLoop;
     private final ClientOptions options;
-    private final Cluster cluster;
-    private final Writer writer;
-    private final Scope.Group reads = new Scope.Group();
-    private final Intake readIntake;
-    private final Intake writeIntake;
-    private volatile boolean closed;
+    private final ClientLoops loops;
 
-    private AsyncClient(Loop loop, Network network, ClientOptions options, BooleanSupplier onLoop) {
-        this.loop = loop;
-        this.onLoop = onLoop;
+    AsyncClient(ClientOptions options, ClientLoops loops) {
         this.options = options;
-        this.cluster = new Cluster(loop, network, options.servers());
-        this.writer = new Writer(cluster, options);
-        this.readIntake = new Intake(loop, options, "reads", options.maxReads(), READS_PER_PASS);
-        this.writeIntake = new Intake(loop, options, "writes", options.maxWrites(), WRITES_PER_PASS);
+        this.loops = loops;
     }
 
     /** A client whose methods may be called only on this loop, and run at once. */
@@ -64,9 +44,9 @@ public final class AsyncClient implements AutoCloseable {
 
     /** A client for any thread; {@code onLoop} says whether the caller is on the loop, which saves a hop. */
     public static AsyncClient on(Loop loop, Network network, ClientOptions options, BooleanSupplier onLoop) {
-        AsyncClient client = new AsyncClient(loop, network, options, onLoop);
-        loop.execute(client.cluster::start);
-        return client;
+        ClientOptions one = options.withThreads(1);
+        return new AsyncClient(
+                one, new ClientLoops(1, number -> new ClientLoop(loop, network, onLoop, one, new Usage())));
     }
 
     /** Inserts or moves an item. */
@@ -82,7 +62,8 @@ public final class AsyncClient implements AutoCloseable {
     /** Fails unless the write was saved. */
     public CompletableFuture<Outcome> write(Write write) {
         CompletableFuture<Outcome> future = new CompletableFuture<>();
-        submit(List.of(write), new WriteCalls.Single(future), future);
+        loops.number(loops.writerOf(write.name))
+                .submit(List.of(write), new SingleWrite(future), future::completeExceptionally);
         return future;
     }
 
@@ -98,10 +79,7 @@ public final class AsyncClient implements AutoCloseable {
             return CompletableFuture.failedFuture(new MeanderException(
                     ErrorCode.TOO_LARGE, "a batch can hold at most " + options.maxWrites() + " writes"));
         }
-        CompletableFuture<List<Outcome>> future = new CompletableFuture<>();
-        List<Write> copy = List.copyOf(writes);
-        submit(copy, new WriteCalls.Batch(future, copy.size()), future);
-        return future;
+        return SplitBatch.submit(writes, loops);
     }
 
     public CompletableFuture<Optional<Item>> get(String layer, String id) {
@@ -150,16 +128,17 @@ public final class AsyncClient implements AutoCloseable {
     /** Completes once the client has a map of the whole cluster. Calls need not wait for it. */
     public CompletableFuture<Void> ready() {
         CompletableFuture<Void> future = new CompletableFuture<>();
-        open(future::completeExceptionally, scope -> new AwaitMap(scope, future).resume());
+        loops.first().open(future::completeExceptionally, scope -> new AwaitMap(scope, future).resume());
         return future;
     }
 
     /** Runs the reader on the loop, with the client's cached map, which it must not change or keep. */
     public <T> CompletableFuture<T> readMap(Function<ClusterMap, T> reader) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        run(readIntake, 1, 0, future::completeExceptionally, deadline -> {
+        ClientLoop first = loops.first();
+        first.visit(future::completeExceptionally, () -> {
             try {
-                future.complete(reader.apply(cluster.map));
+                future.complete(reader.apply(first.cluster.map));
             } catch (RuntimeException e) {
                 future.completeExceptionally(e);
             }
@@ -210,26 +189,11 @@ public final class AsyncClient implements AutoCloseable {
     /** Fails every call in progress; a write that has been sent gets {@code OUTCOME_UNKNOWN}. */
     @Override
     public void close() {
-        if (!closed) {
-            closed = true;
-            try {
-                loop.execute(this::stop);
-            } catch (RejectedExecutionException e) {
-                // The loop has stopped, and its links with it.
-            }
-        }
+        loops.close();
     }
 
     static MeanderException closedError() {
         return new MeanderException(ErrorCode.UNAVAILABLE, CLOSED);
-    }
-
-    private void stop() {
-        readIntake.close();
-        writeIntake.close();
-        List.copyOf(reads.active).forEach(scope -> scope.fail(closedError()));
-        writer.close();
-        cluster.close();
     }
 
     private CompletableFuture<DrainReply> drain(DrainRequest.Builder request) {
@@ -246,70 +210,26 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> new ControlCall(scope, request, reply -> done.accept(part.apply(reply))).resume());
     }
 
-    private void submit(List<Write> writes, PendingWrite.Caller caller, CompletableFuture<?> future) {
-        long bytes = 0;
-        for (Write write : writes) {
-            bytes += write.value.length;
-        }
-        run(writeIntake, writes.size(), bytes, future::completeExceptionally, deadline -> {
-            if (!writer.submit(writes, caller, deadline)) {
-                future.completeExceptionally(MeanderException.onLoop(
-                        ErrorCode.OVERLOADED, "this client has too many writes in progress (maxWrites, or 256 MiB)"));
-            }
-        });
-    }
-
     private <T> CompletableFuture<T> call(BiConsumer<Scope, Consumer<T>> start) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        open(
-                future::completeExceptionally,
-                scope -> start.accept(scope, result -> {
-                    scope.end();
-                    future.complete(result);
-                }));
+        loops.forRead()
+                .open(
+                        future::completeExceptionally,
+                        scope -> start.accept(scope, result -> {
+                            scope.end();
+                            future.complete(result);
+                        }));
         return future;
     }
 
     private <T> Pages<T> pages(BiConsumer<Scope, PageQueue<T>> start) {
-        PageQueue<T> pages = new PageQueue<>(loop, this::enter);
-        open(pages::fail, scope -> {
+        ClientLoop own = loops.forRead();
+        PageQueue<T> pages = new PageQueue<>(own.loop, own::enter);
+        own.open(pages::fail, scope -> {
             pages.fillFrom(scope);
             start.accept(scope, pages);
         });
         return pages;
-    }
-
-    private void open(Consumer<MeanderException> onFailure, Consumer<Scope> start) {
-        run(readIntake, 1, 0, onFailure, deadline -> {
-            if (reads.active.size() < options.maxReads()) {
-                start.accept(new Scope(cluster, options, reads, deadline, onFailure));
-            } else {
-                onFailure.accept(MeanderException.onLoop(
-                        ErrorCode.OVERLOADED,
-                        "this client has " + reads.active.size() + " reads in progress (maxReads)"));
-            }
-        });
-    }
-
-    /** {@code start} runs on the loop, and takes the call's deadline. */
-    private void run(Intake intake, int size, long bytes, Consumer<MeanderException> onFailure, LongConsumer start) {
-        if (closed) {
-            onFailure.accept(closedError());
-        } else if (onLoop.getAsBoolean()) {
-            start.accept(loop.nanos() + options.timeout().toNanos());
-        } else {
-            intake.offer(size, bytes, start, onFailure);
-        }
-    }
-
-    private void enter(Runnable task) {
-        if (onLoop.getAsBoolean()) {
-            task.run();
-        } else if (closed) {
-            throw new RejectedExecutionException(CLOSED);
-        } else {
-            loop.execute(task);
-        }
     }
 
     private static <T> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> call) {

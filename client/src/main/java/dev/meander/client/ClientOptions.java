@@ -14,6 +14,7 @@ import java.util.List;
  * @param pageBytes about how much one page of a large answer holds; the first may hold four times as much
  * @param maxAnswerBytes memory for the answers being gathered, all together; streams and counts need none
  * @param hedging whether a slow search also asks another replica
+ * @param threads the most threads that a {@link MeanderClient} starts, as its load grows
  */
 public record ClientOptions(
         List<String> servers,
@@ -22,7 +23,10 @@ public record ClientOptions(
         int maxWrites,
         int pageBytes,
         long maxAnswerBytes,
-        boolean hedging) {
+        boolean hedging,
+        int threads) {
+    private static final int MAX_THREADS = 256;
+
     public ClientOptions {
         servers = List.copyOf(servers);
         if (servers.isEmpty()) {
@@ -39,6 +43,29 @@ public record ClientOptions(
         if (maxReads < 1 || maxWrites < 1 || pageBytes < 1 || maxAnswerBytes < 1) {
             throw Checks.invalid("maxReads, maxWrites, pageBytes and maxAnswerBytes must be positive");
         }
+        if (threads < 1 || threads > MAX_THREADS) {
+            throw Checks.invalid("threads must be from 1 to " + MAX_THREADS + ", not " + threads);
+        }
+    }
+
+    /** With threads for up to three quarters of the cores. */
+    public ClientOptions(
+            List<String> servers,
+            Duration timeout,
+            int maxReads,
+            int maxWrites,
+            int pageBytes,
+            long maxAnswerBytes,
+            boolean hedging) {
+        this(
+                servers,
+                timeout,
+                maxReads,
+                maxWrites,
+                pageBytes,
+                maxAnswerBytes,
+                hedging,
+                Math.max(1, Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors() * 3 / 4)));
     }
 
     /** The defaults, for addresses separated by commas. */
@@ -58,26 +85,30 @@ public record ClientOptions(
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
     }
 
     public ClientOptions withMaxReads(int maxReads) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
     }
 
     public ClientOptions withMaxWrites(int maxWrites) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
     }
 
     public ClientOptions withPageBytes(int pageBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
     }
 
     public ClientOptions withMaxAnswerBytes(long maxAnswerBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
     }
 
     public ClientOptions withHedging(boolean hedging) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging);
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+    }
+
+    public ClientOptions withThreads(int threads) {
+        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
     }
 }

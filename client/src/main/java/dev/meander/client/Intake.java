@@ -43,7 +43,7 @@ final class Intake {
         this.timeoutNanos = options.timeout().toNanos();
         this.maxSize = maxSize;
         this.sizePerPass = sizePerPass;
-        this.refusal = "this client is given more " + kind + " than its thread can start; use several clients";
+        this.refusal = "this client is given more " + kind + " than its threads can start";
     }
 
     /** From any thread. One of the two is called, once. */
@@ -66,6 +66,16 @@ final class Intake {
         }
     }
 
+    boolean isEmpty() {
+        return calls.isEmpty();
+    }
+
+    /** For how long the oldest call has waited. From any thread. */
+    long waitedNanos() {
+        Call oldest = calls.peek();
+        return oldest == null ? 0 : loop.nanos() - oldest.calledNanos;
+    }
+
     void close() {
         closed = true;
         for (Call call; (call = take()) != null; ) {
@@ -74,8 +84,7 @@ final class Intake {
     }
 
     private boolean isLate(long now) {
-        Call oldest = now < sheddingUntilNanos ? calls.peek() : null;
-        return oldest != null && now - oldest.calledNanos > SHORT_WAIT_NANOS;
+        return now < sheddingUntilNanos && waitedNanos() > SHORT_WAIT_NANOS;
     }
 
     private void refuse(Consumer<MeanderException> fail, long now) {

@@ -15,13 +15,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The blocking client. It has one thread of its own, is safe to share, and connects to servers as it needs them. Calls
+ * The blocking client. It is safe to share, and starts threads and connections of its own as it needs them. Calls
  * throw {@link MeanderException}; {@link AsyncClient} describes them.
  */
 public final class MeanderClient implements AutoCloseable {
@@ -29,14 +30,18 @@ public final class MeanderClient implements AutoCloseable {
     private static final int SLICE_BYTES = 8 << 20;
     private static final int SLICES_IN_FLIGHT = 4;
 
-    private final NettyRuntime runtime;
+    private final List<NettyRuntime> runtimes = new CopyOnWriteArrayList<>();
     private final AsyncClient async;
     private final int sliceWrites;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private MeanderClient(ClientOptions options, Security security) {
-        runtime = NettyRuntime.start("meander-client", security, MeanderClient::uncaught);
-        async = AsyncClient.on(runtime, runtime, options, runtime::inLoop);
+        Usage usage = new Usage();
+        async = new AsyncClient(options, new ClientLoops(options.threads(), number -> {
+            NettyRuntime runtime = NettyRuntime.start("meander-client-" + number, security, MeanderClient::uncaught);
+            runtimes.add(runtime);
+            return new ClientLoop(runtime, runtime, runtime::inLoop, options, usage);
+        }));
         sliceWrites = Math.max(1, Math.min(SLICE_WRITES, options.maxWrites() / SLICES_IN_FLIGHT));
     }
 
@@ -157,10 +162,12 @@ public final class MeanderClient implements AutoCloseable {
             return;
         }
         async.close();
-        CompletableFuture<Void> stopped = CompletableFuture.runAsync(runtime::close, runtime);
-        if (!runtime.inLoop()) {
-            stopped.join();
-            runtime.close();
+        List<CompletableFuture<Void>> stopped = runtimes.stream()
+                .map(runtime -> CompletableFuture.runAsync(runtime::close, runtime))
+                .toList();
+        if (!isOwnThread()) {
+            stopped.forEach(CompletableFuture::join);
+            runtimes.forEach(NettyRuntime::close);
         }
     }
 
@@ -194,8 +201,12 @@ public final class MeanderClient implements AutoCloseable {
         }
     }
 
+    private boolean isOwnThread() {
+        return runtimes.stream().anyMatch(NettyRuntime::inLoop);
+    }
+
     private void checkThread() {
-        if (runtime.inLoop()) {
+        if (isOwnThread()) {
             throw new IllegalStateException(
                     "a blocking call on the client's own thread would never return; use async()");
         }

@@ -7,10 +7,23 @@ import java.util.function.Consumer;
 
 /** One call of the user's, other than a write. When it ends, so do all the operations that work for it. */
 final class Scope {
-    /** The calls of one client that are in progress, and the memory that their answers take. */
+    /** The calls that are in progress on one thread. */
     static final class Group {
         final Set<Scope> active = new LinkedHashSet<>();
-        private long heldBytes;
+        private final Usage usage;
+
+        Group(Usage usage) {
+            this.usage = usage;
+        }
+
+        /** If true, a scope must follow, and gives the place back when it ends. */
+        boolean admits(int maxReads) {
+            if (usage.reads.incrementAndGet() <= maxReads) {
+                return true;
+            }
+            usage.reads.decrementAndGet();
+            return false;
+        }
     }
 
     private static final int MAX_SHORT_PARTS = 4;
@@ -60,26 +73,38 @@ final class Scope {
 
     /** Counts memory until the call ends, and fails the call if there is none. */
     void hold(long bytes) {
+        if (ended) {
+            return;
+        }
+        long counted = countedBytes();
         heldBytes += bytes;
-        group.heldBytes += bytes;
+        long all = countedBytes() == 0 ? 0 : group.usage.answerBytes.addAndGet(heldBytes - counted);
         long limit = options.maxAnswerBytes();
         if (heldBytes > limit) {
             fail(MeanderException.onLoop(
                     ErrorCode.TOO_LARGE,
                     "the answer is over the limit of " + limit
                             + " bytes (maxAnswerBytes); stream it unsorted, or ask for fewer items"));
-        } else if (group.heldBytes > limit && heldBytes > options.pageBytes()) {
-            // Small answers are spared: they are not the cause, and maxReads bounds them.
+        } else if (countedBytes() > 0 && all > limit) {
             fail(MeanderException.onLoop(
                     ErrorCode.OVERLOADED, "other large answers take up this client's memory (maxAnswerBytes)"));
         }
     }
 
     void end() {
-        ended = true;
-        group.active.remove(this);
-        group.heldBytes -= heldBytes;
-        heldBytes = 0;
+        if (!ended) {
+            ended = true;
+            group.active.remove(this);
+            group.usage.reads.decrementAndGet();
+            if (countedBytes() > 0) {
+                group.usage.answerBytes.addAndGet(-heldBytes);
+            }
+        }
+    }
+
+    /** Small answers do not count: they are never the cause, and {@code maxReads} bounds them. */
+    private long countedBytes() {
+        return heldBytes > options.pageBytes() ? heldBytes : 0;
     }
 
     void fail(MeanderException error) {

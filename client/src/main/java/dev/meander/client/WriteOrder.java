@@ -3,6 +3,7 @@ package dev.meander.client;
 import dev.meander.protocol.ItemName;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -19,24 +20,34 @@ final class WriteOrder {
 
     private final Map<ItemName, Line> lines = new HashMap<>();
     private final Consumer<PendingWrite> release;
-    private int count;
-    private long bytes;
+    private final Usage usage;
 
-    WriteOrder(Consumer<PendingWrite> release) {
+    WriteOrder(Usage usage, Consumer<PendingWrite> release) {
+        this.usage = usage;
         this.release = release;
     }
 
-    boolean hasRoomFor(int writes, int maxWrites) {
-        return count + (long) writes <= maxWrites && bytes < MAX_BYTES;
+    /** False, with nothing done, if the client has too many writes already. */
+    boolean addAll(List<Write> writes, PendingWrite.Caller caller, long deadlineNanos, int maxWrites) {
+        if (usage.writes.addAndGet(writes.size()) > maxWrites || usage.writeBytes.get() >= MAX_BYTES) {
+            usage.writes.addAndGet(-writes.size());
+            return false;
+        }
+        long bytes = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            PendingWrite pending = new PendingWrite(writes.get(i), caller, i, deadlineNanos);
+            bytes += pending.bytes();
+            add(pending);
+        }
+        usage.writeBytes.addAndGet(bytes);
+        return true;
     }
 
     boolean isEmpty() {
-        return count == 0;
+        return lines.isEmpty();
     }
 
-    void add(PendingWrite pending) {
-        count++;
-        bytes += pending.bytes();
+    private void add(PendingWrite pending) {
         Line line = lines.putIfAbsent(pending.write.name, NOBODY);
         if (line == null) {
             release.accept(pending);
@@ -58,11 +69,12 @@ final class WriteOrder {
             return;
         }
         pending.done = true;
-        count -= 1 + pending.superseded.size();
-        bytes -= pending.bytes();
+        long bytes = pending.bytes();
         for (PendingWrite earlier : pending.superseded) {
-            bytes -= earlier.bytes();
+            bytes += earlier.bytes();
         }
+        usage.writes.addAndGet(-1 - pending.superseded.size());
+        usage.writeBytes.addAndGet(-bytes);
         Line line = lines.remove(pending.write.name);
         if (line != null && !line.waiting.isEmpty()) {
             lines.put(pending.write.name, line);

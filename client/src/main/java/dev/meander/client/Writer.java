@@ -22,7 +22,7 @@ final class Writer implements Lanes.Owner {
 
     private final Cluster cluster;
     private final ClientOptions options;
-    private final WriteOrder order = new WriteOrder(this::release);
+    private final WriteOrder order;
     private final WriteSender sender;
     private final Lanes lanes;
     private final Resends resends;
@@ -33,7 +33,8 @@ final class Writer implements Lanes.Owner {
     private boolean polling;
     private boolean closed;
 
-    Writer(Cluster cluster, ClientOptions options) {
+    Writer(Cluster cluster, ClientOptions options, Usage usage) {
+        this.order = new WriteOrder(usage, this::release);
         this.cluster = cluster;
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
@@ -43,11 +44,8 @@ final class Writer implements Lanes.Owner {
 
     /** False, with nothing done, if too many writes are waiting. */
     boolean submit(List<Write> writes, PendingWrite.Caller caller, long deadline) {
-        if (!order.hasRoomFor(writes.size(), options.maxWrites())) {
+        if (!order.addAll(writes, caller, deadline, options.maxWrites())) {
             return false;
-        }
-        for (int i = 0; i < writes.size(); i++) {
-            order.add(new PendingWrite(writes.get(i), caller, i, deadline));
         }
         if (!ticking) {
             ticking = true;

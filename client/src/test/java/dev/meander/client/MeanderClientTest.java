@@ -16,6 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +58,63 @@ class MeanderClientTest {
             client.close();
             client.close();
             assertThatThrownBy(() -> client.count(ALL)).hasMessage("the client is closed");
+        }
+    }
+
+    @Test
+    void writesOfOneItemKeepTheirOrderOnManyThreads() throws IOException {
+        try (NettyRuntime server = serve(Security.none());
+                MeanderClient client =
+                        MeanderClient.connect(ClientOptions.of(address).withThreads(32))) {
+            Set<String> threads = ConcurrentHashMap.newKeySet();
+            List<CompletableFuture<?>> calls = new ArrayList<>();
+            for (int round = 0; round < 50; round++) {
+                byte[] value = {(byte) round};
+                List<Write> writes = IntStream.range(0, 100)
+                        .mapToObj(i -> Write.put("a", "id" + i, 0, 0, value))
+                        .toList();
+                if (round % 2 == 0) {
+                    calls.add(client.async().batch(writes));
+                } else {
+                    writes.forEach(write -> calls.add(client.async()
+                            .write(write)
+                            .thenRun(() -> threads.add(Thread.currentThread().getName()))));
+                }
+            }
+            calls.forEach(CompletableFuture::join);
+
+            assertThat(client.search(ALL).items()).hasSize(100).allMatch(item -> item.value()[0] == 49);
+            assertThat(threads).hasSizeGreaterThanOrEqualTo(4);
+            List<Write> mixed = IntStream.range(0, 200)
+                    .mapToObj(i -> Write.delete("a", "id" + i))
+                    .toList();
+            assertThat(client.batch(mixed))
+                    .extracting(Outcome::existed)
+                    .isEqualTo(IntStream.range(0, 200).mapToObj(i -> i < 100).toList());
+        }
+    }
+
+    @Test
+    void readsGoToAnotherThreadWhileTheFirstIsBehind() throws Exception {
+        try (NettyRuntime server = serve(Security.none());
+                MeanderClient client =
+                        MeanderClient.connect(ClientOptions.of(address).withThreads(2))) {
+            client.put("a", "b", 0, 0, new byte[0]);
+            CountDownLatch held = new CountDownLatch(1);
+            CompletableFuture<Boolean> go = new CompletableFuture<>();
+            CompletableFuture<Boolean> holding = client.async().readMap(map -> {
+                held.countDown();
+                return go.join();
+            });
+            held.await();
+            CompletableFuture<Long> stuck = client.async().count(ALL);
+            Thread.sleep(5);
+
+            assertThat(client.async().count(ALL).get(20, TimeUnit.SECONDS)).isEqualTo(1);
+            assertThat(stuck).isNotDone();
+            go.complete(true);
+            assertThat(holding.join()).isTrue();
+            assertThat(stuck.join()).isEqualTo(1);
         }
     }
 

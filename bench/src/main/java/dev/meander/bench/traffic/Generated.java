@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.meander.bench.world.Layers;
 import dev.meander.bench.world.Shard;
 import dev.meander.bench.world.World;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
@@ -40,8 +41,13 @@ public final class Generated implements Workload {
     }
 
     @Override
-    public Iterator<Operation> operations(int client, int clients) {
-        return new Generator(this, new Shard(client, clients));
+    public Iterator<Operation> operations(int lane, int lanes) {
+        return new Generator(this, new Shard(lane, lanes));
+    }
+
+    @Override
+    public double peakRate() {
+        return Collections.max(pace.rates().values()) / shard.count();
     }
 
     @Override

@@ -71,13 +71,18 @@ public final class Replay implements Workload {
     }
 
     @Override
-    public Iterator<Operation> operations(int client, int clients) {
-        Shard part = new Shard(client, clients);
+    public Iterator<Operation> operations(int lane, int lanes) {
+        Shard part = new Shard(lane, lanes);
         List<Operation> own = IntStream.range(0, operations.size())
                 .filter(i -> part.owns(operations.get(i) instanceof Change change ? change.item() : i))
                 .mapToObj(operations::get)
                 .toList();
         return Stream.concat(warmUp(own), own.stream()).iterator();
+    }
+
+    @Override
+    public double peakRate() {
+        return operations.size() / Math.max(1, durationNanos() / 1e9);
     }
 
     @Override

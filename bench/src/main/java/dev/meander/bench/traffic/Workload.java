@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface Workload {
     long STRANGER = -1;
 
-    /** One client's operations, in order of time. No two clients write the same item. */
-    Iterator<Operation> operations(int client, int clients);
+    /** One lane's operations, in order of time. No two lanes write the same item. */
+    Iterator<Operation> operations(int lane, int lanes);
+
+    /** About the most operations that are due in a second. */
+    double peakRate();
 
     long warmUpNanos();
 

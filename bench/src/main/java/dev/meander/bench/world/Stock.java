@@ -129,9 +129,10 @@ public final class Stock {
         long started = System.nanoTime();
         AtomicLong sent = new AtomicLong();
         AtomicLong reported = new AtomicLong(started);
-        IntStream.range(0, clients.size()).parallel().forEach(client -> {
-            Shard part = shard.part(client, clients.size());
-            Loader loader = loader(clients.get(client));
+        int lanes = Math.max(clients.size(), Math.min(4, Runtime.getRuntime().availableProcessors() / 8));
+        IntStream.range(0, lanes).parallel().forEach(lane -> {
+            Shard part = shard.part(lane, lanes);
+            Loader loader = loader(clients.get(lane % clients.size()));
             for (long n = 0; n < part.size(runs); n++) {
                 long first = part.nth(n) * STRIDE % runs * RUN_ITEMS;
                 long end = Math.min(first + RUN_ITEMS, world.items());

@@ -28,6 +28,13 @@ public final class MapFeed {
     /** In a larger cluster the few seeds would carry the polls of every client. */
     private static final int MAX_SERVERS_FOR_SEED = 32;
 
+    /**
+     * What another thread of the client needs to get a map of its own.
+     *
+     * @param current the one among the sources that answered last
+     */
+    public record Contacts(long cluster, List<String> sources, int current) {}
+
     private final Loop loop;
     private final Calls calls;
     private final ClusterMap map;
@@ -35,6 +42,7 @@ public final class MapFeed {
     private final List<String> seeds;
     private List<String> sources;
     private int source;
+    private volatile Contacts contacts;
     private MapRequest next = MapRequest.getDefaultInstance();
     private boolean busy;
     private boolean wanted;
@@ -51,10 +59,13 @@ public final class MapFeed {
         this.peers = peers;
         this.seeds = seeds;
         this.sources = seeds;
+        this.contacts = new Contacts(0, seeds, 0);
     }
 
     void start() {
-        source = loop.random().nextInt(seeds.size());
+        if (contacts.cluster == 0) {
+            source = loop.random().nextInt(seeds.size());
+        }
         newsNanos = loop.nanos();
         ask();
         schedulePoll();
@@ -62,6 +73,19 @@ public final class MapFeed {
 
     void close() {
         closed = true;
+    }
+
+    /** From any thread. */
+    public Contacts contacts() {
+        return contacts;
+    }
+
+    /** Before {@link #start}. */
+    public void adopt(Contacts known) {
+        contacts = known;
+        calls.setCluster(known.cluster);
+        sources = known.sources;
+        source = known.current;
     }
 
     /** Asks soon, because the map looks stale. */
@@ -141,6 +165,7 @@ public final class MapFeed {
             calls.setCluster(reply.getCluster());
         }
         learn(address, reply.getMapReply());
+        contacts = new Contacts(reply.getCluster() != 0 ? reply.getCluster() : contacts.cluster, sources, source);
         if (reply.getMapReply().getMore()) {
             ask();
         } else if (wanted) {
@@ -154,11 +179,11 @@ public final class MapFeed {
     private void learn(String address, MapReply reply) {
         long before = map.position();
         map.learn(reply);
-        map.setElectionMs(reply.getElectionMs());
         next = MapRequest.newBuilder()
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())
                 .build();
+        map.setElectionMs(reply.getElectionMs());
         if (map.position() != before) {
             newsNanos = loop.nanos();
         }

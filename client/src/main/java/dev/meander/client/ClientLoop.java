@@ -1,0 +1,135 @@
+package dev.meander.client;
+
+import dev.meander.client.routing.Cluster;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** One thread of a client, with a map and connections of its own. A call stays on the thread that started it. */
+final class ClientLoop {
+    /** Each is some hundreds of microseconds of work, over which a pass's system calls are spread thin. */
+    private static final int READS_PER_PASS = 128;
+
+    private static final int WRITES_PER_PASS = 1024;
+
+    final Loop loop;
+    final Cluster cluster;
+    private final BooleanSupplier onLoop;
+    private final ClientOptions options;
+    private final Writer writer;
+    private final Scope.Group reads;
+    private final Intake readIntake;
+    private final Intake writeIntake;
+    private volatile boolean closed;
+
+    /** {@code onLoop} says whether the caller is on this loop. */
+    ClientLoop(Loop loop, Network network, BooleanSupplier onLoop, ClientOptions options, Usage usage) {
+        this.loop = loop;
+        this.onLoop = onLoop;
+        this.options = options;
+        this.cluster = new Cluster(loop, network, options.servers());
+        this.writer = new Writer(cluster, options, usage);
+        this.reads = new Scope.Group(usage);
+        this.readIntake = new Intake(loop, options, "reads", options.maxReads(), READS_PER_PASS);
+        this.writeIntake = new Intake(loop, options, "writes", options.maxWrites(), WRITES_PER_PASS);
+    }
+
+    void start() {
+        loop.execute(cluster::start);
+    }
+
+    /** Starts with the servers that another thread knows, since those that the client was given may have gone by now. */
+    void startFrom(ClientLoop other) {
+        loop.execute(() -> {
+            cluster.feed.adopt(other.cluster.feed.contacts());
+            cluster.start();
+        });
+    }
+
+    /** For how long the oldest read that this thread has yet to start has waited. */
+    long lagNanos() {
+        return readIntake.waitedNanos();
+    }
+
+    /** Starts a call other than a write. From any thread, like the methods that follow. */
+    void open(Consumer<MeanderException> onFailure, Consumer<Scope> start) {
+        run(readIntake, 1, 0, onFailure, deadline -> {
+            if (reads.admits(options.maxReads())) {
+                start.accept(new Scope(cluster, options, reads, deadline, onFailure));
+            } else {
+                onFailure.accept(MeanderException.onLoop(
+                        ErrorCode.OVERLOADED,
+                        "this client has " + options.maxReads() + " reads in progress (maxReads)"));
+            }
+        });
+    }
+
+    /** Runs a short task that counts as no read. */
+    void visit(Consumer<MeanderException> onFailure, Runnable task) {
+        run(readIntake, 1, 0, onFailure, deadline -> task.run());
+    }
+
+    /** Either every write gets an outcome, or none is sent and {@code onRefusal} is called. */
+    void submit(List<Write> writes, PendingWrite.Caller caller, Consumer<MeanderException> onRefusal) {
+        long bytes = 0;
+        for (Write write : writes) {
+            bytes += write.value.length;
+        }
+        run(writeIntake, writes.size(), bytes, onRefusal, deadline -> {
+            if (!writer.submit(writes, caller, deadline)) {
+                onRefusal.accept(MeanderException.onLoop(
+                        ErrorCode.OVERLOADED, "this client has too many writes in progress (maxWrites, or 256 MiB)"));
+            }
+        });
+    }
+
+    /** Runs the task on the loop, at once if the caller is there. */
+    void enter(Runnable task) {
+        if (onLoop.getAsBoolean()) {
+            task.run();
+        } else if (closed) {
+            throw new RejectedExecutionException(AsyncClient.CLOSED);
+        } else {
+            loop.execute(task);
+        }
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            unlessStopped(() -> {
+                readIntake.close();
+                writeIntake.close();
+                List.copyOf(reads.active).forEach(scope -> scope.fail(AsyncClient.closedError()));
+                writer.close();
+                cluster.close();
+            });
+        }
+    }
+
+    private void unlessStopped(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException e) {
+            // The loop has stopped, and its links with it.
+        }
+    }
+
+    /**
+     * {@code start} runs on the loop, and takes the call's deadline. Where there are other threads, even a call made on
+     * the loop waits its turn, because that wait is what shows that the thread needs help.
+     */
+    private void run(Intake intake, int size, long bytes, Consumer<MeanderException> onFailure, LongConsumer start) {
+        if (closed) {
+            onFailure.accept(AsyncClient.closedError());
+        } else if (options.threads() == 1 && onLoop.getAsBoolean() && intake.isEmpty()) {
+            start.accept(loop.nanos() + options.timeout().toNanos());
+        } else {
+            intake.offer(size, bytes, start, onFailure);
+        }
+    }
+}
