@@ -19,11 +19,14 @@ import dev.meander.sim.world.World;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Ids that were chosen to share a hash. */
@@ -62,22 +65,24 @@ class ChosenIdsScenarioTest {
     @Test
     void anItemThatMovesIntoThePartOfAKeyThatHasBeenReadIsFound() {
         List<Name> names = sharingTheStoredHash(120);
-        Point beside = new Point(PLACE.lat() + 2e-5, PLACE.lon());
-        Point other = new Point(PLACE.lat() - 2e-5, PLACE.lon());
-        put(names, 100);
-        SimClient mover = stage.cluster.addClient(UnaryOperator.identity());
-        for (int round = 0; round < 60; round++) {
-            stage.client.read(
-                    Question.search(NEAR),
-                    SimClient.Pace.EAGER,
-                    result -> assertThat(result.hits()).hasSameSizeAs(names));
-            for (Name name : names.subList(0, 6)) {
-                Point to = List.of(PLACE, beside, other).get((round + name.id().charAt(0)) % 3);
-                mover.write(List.of(new Edit(name, to, 100, Change.Condition.NONE)), outcomes -> {});
-            }
-            stage.world.runFor(20 * World.MILLIS);
-        }
-        stage.finish();
+        Name first = Collections.min(names, Comparator.comparing(Name::stored));
+        Point later = Stream.of(2e-7, -2e-7, 4e-7, -4e-7)
+                .map(north -> new Point(PLACE.lat() + north, PLACE.lon()))
+                .filter(point -> point.cell() > PLACE.cell())
+                .min(Comparator.comparingLong(Point::cell))
+                .orElseThrow();
+        put(names, 1000);
+        stage.put(first, later);
+        List<SimClient.Result> results = new ArrayList<>();
+
+        stage.client.read(
+                Question.search(NEAR).as(Kind.STREAM), new SimClient.Pace(50 * World.MILLIS, 0), results::add);
+        stage.world.runFor(500 * World.MILLIS);
+        stage.put(first, PLACE);
+        assertThat(results).isEmpty();
+        stage.cluster.await("the stream", 20, () -> !results.isEmpty());
+
+        assertThat(results.getFirst().hits()).hasSameSizeAs(names);
     }
 
     @Test
