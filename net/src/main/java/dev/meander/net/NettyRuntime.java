@@ -80,6 +80,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public int machine() {
+        return ThisMachine.ID;
+    }
+
+    @Override
     public long wallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;

@@ -15,7 +15,7 @@ public interface Loop extends Executor {
 
     /** Equal for all loops whose clocks would stop together, and never 0. */
     default int machine() {
-        return Clocks.thisMachine();
+        return 1;
     }
 
     /** May jump either way: nothing's safety may rest on it. */
