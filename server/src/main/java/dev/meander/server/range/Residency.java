@@ -176,7 +176,8 @@ final class Residency {
             used += replica.state().memoryBytes();
             logBytes += replica.raft().logBytes();
         }
-        used += logBytes;
+        // Logs shrink only once they are applied or a snapshot is sent, so they must not take the room for that.
+        used += Math.min(logBytes, budget / 2);
         evictDownTo(budget - reserved);
         startReads();
         if (!replicas.importing()) {

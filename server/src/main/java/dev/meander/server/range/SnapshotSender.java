@@ -78,8 +78,17 @@ final class SnapshotSender {
             this.bytes = replica.state().bytes();
         }
 
-        /** The offer costs nothing, so a copy that would be refused is never read. */
+        /**
+         * A copy that would be refused is never read. Memory is found first, since the receiver sets its own aside when
+         * it accepts, and would hold that for seconds if nothing followed.
+         */
         void offer() {
+            long needed = Residency.estimate(replica.state().meta());
+            if (!replicas.residency.reserve(needed)) {
+                end();
+                return;
+            }
+            reservedBytes = needed;
             call(
                     SnapshotChunk.newBuilder()
                             .setRecord(header().setMeta(RangeMeta.newBuilder()
@@ -101,12 +110,11 @@ final class SnapshotSender {
         }
 
         void read() {
-            RangeMeta meta = replica.state().meta();
-            if (replica.standing != Replica.Standing.ACTIVE || !replicas.residency.reserve(Residency.estimate(meta))) {
+            if (replica.standing != Replica.Standing.ACTIVE) {
                 end();
                 return;
             }
-            reservedBytes = Residency.estimate(meta);
+            RangeMeta meta = replica.state().meta();
             ReplicaRecord record =
                     header().setMeta(meta.toBuilder().clearPending()).build();
             replica.logKeeper.pin(target.member, replica.applied());
