@@ -124,6 +124,33 @@ shared machine. We have not separated the gateway's share from the server's. Sma
 Redis clients often write a whole pipeline before they read, so the usual rule, to stop reading once the socket is full, would
 deadlock them. A Redis connection may leave 32 MiB unread.
 
+### Callers that do not read
+
+That allowance had holes. A reply that was not streamed was counted but never refused, so 3,000 unread GETs of a 1 MiB item asked for 3 GB, and
+`/healthz` timed out for 8 s. Half-sent heads, decoded pipelines and the kernel's send buffers were not counted at all, and a Redis length was charged before
+any of its bytes came. The load below is 3,000 such connections against a 512 MB heap, on a shared machine with a load average near 30, one run each.
+
+| Step | Slowest `/healthz` | |
+|---|---|---|
+| Before | over 8 s | |
+| Count all bytes in one handler, refuse replies, evict stalled callers | 5.8 s | 3,000 sorted searches of large values still ran the heap out |
+| A window on reads in flight | 2.4 s, and over 8 s under a profiler | The heap holds |
+| Accept all waiting connections in one turn | 2.2 s on a fresh gateway, 0.3 s on a warm one | |
+
+We guessed that refusing replies would be enough. But a read's size is unknown until it has come, so the gateway still fetched the 3 GB, all at once.
+A fixed limit on reads in flight must be about 16 for such values, which would starve deep pipelines, and stop everything behind 16 reads of a range that is down.
+Hence a window that follows demand and the size of results, and forgets reads after half a second. Its weakness is a flood of large reads that comes while many small ones
+hold it wide open. The last delay was not memory at all: Netty accepts 16 connections a turn, and the probe stood behind 3,000. We did not find what the fresh gateway's 2 s go to.
+
+| Who gives way when memory is full | |
+|---|---|
+| The newcomer (429) | 128 silent callers shut out every large request for 75 s |
+| Nobody: requests wait | The same, with timeouts in place of errors |
+| Whoever moved least recently, at once | Healthy readers would cut each other off under an honest overload |
+| Callers a second behind 256 KiB/s, then the newcomer (chosen) | Large requests were refused for the first 1 to 3 s of a flood. A slow caller is left alone while memory is free. |
+
+Netty's idle handler took a 15 MB reply for one write that never ended, and cut off a steady reader. Output now leaves in slices, and each counts as progress.
+
 ## Redis's geometry
 
 Redis's radius alone does not give Redis's distances, since Redis also snaps positions to a grid. We store the exact position and

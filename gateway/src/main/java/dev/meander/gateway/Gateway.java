@@ -4,6 +4,7 @@ import dev.meander.client.AsyncClient;
 import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Limits;
 import dev.meander.gateway.common.Metrics;
+import dev.meander.gateway.common.Pace;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.http.HttpConnection;
 import dev.meander.gateway.resp.RespConnection;
@@ -14,12 +15,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +35,16 @@ import org.slf4j.LoggerFactory;
 /** Serves HTTP and the Redis protocol in front of a cluster. It holds no state, so any number may run. */
 public final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+    /**
+     * Finds a vanished caller in 90 s rather than two hours, and keeps unsent output where it is counted rather than in
+     * the kernel. Other transports ignore these.
+     */
+    private static final Map<ChannelOption<?>, Object> LINUX_OPTIONS = Map.of(
+            EpollChannelOption.TCP_KEEPIDLE, 60,
+            EpollChannelOption.TCP_KEEPINTVL, 10,
+            EpollChannelOption.TCP_KEEPCNT, 3,
+            EpollChannelOption.TCP_NOTSENT_LOWAT, 64L << 10);
 
     private record Lane(NettyRuntime runtime, Worker worker) {}
 
@@ -112,7 +126,11 @@ public final class Gateway implements AutoCloseable {
             AsyncClient client = CompletableFuture.supplyAsync(
                             () -> AsyncClient.on(runtime, runtime, config.client()), runtime)
                     .join();
-            lanes.add(new Lane(runtime, new Worker(runtime, client, config.security(), limits, metrics)));
+            Worker worker = new Worker(runtime, client, config.security(), limits, metrics);
+            long tickNanos = Pace.TICK.toNanos();
+            var _ = runtime.eventLoop()
+                    .scheduleWithFixedDelay(worker::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+            lanes.add(new Lane(runtime, worker));
         }
     }
 
@@ -120,6 +138,10 @@ public final class Gateway implements AutoCloseable {
         ChannelFuture bound = lanes.getFirst()
                 .runtime
                 .serverBootstrap()
+                // At the usual 16 a turn of a busy loop, a caller would wait for seconds behind a flood of others.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(4096))
                 .handler(new Dealer(protocol))
                 // Required, but never reached: the dealer keeps each connection from the bootstrap's single loop.
                 .childHandler(new ChannelInboundHandlerAdapter())
@@ -149,6 +171,7 @@ public final class Gateway implements AutoCloseable {
             channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            channel.config().setOptions(LINUX_OPTIONS);
             channel.pipeline().addLast(new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel registered) {

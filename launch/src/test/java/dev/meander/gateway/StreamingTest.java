@@ -80,7 +80,7 @@ class StreamingTest {
             Http http = new Http(gateway);
             List<Socket> stalled = new ArrayList<>();
             List<String> statuses = new ArrayList<>();
-            for (int i = 0; i < 10; i++) {
+            for (int i = 0; i < 10 && !statuses.contains("HTTP/1.1 429"); i++) {
                 stalled.add(Http.open(http.port(), REQUEST));
                 statuses.add(new String(stalled.getLast().getInputStream().readNBytes(12), UTF_8));
             }
@@ -88,8 +88,10 @@ class StreamingTest {
             assertThat(http.get(NEAR + "&limit=3").ids()).hasSize(3);
             assertThat(http.metric(HELD)).isBetween(8e6, 17e6);
 
-            stalled.getFirst().shutdownOutput();
-            assertThat(new String(stalled.getFirst().getInputStream().readAllBytes(), UTF_8))
+            // Earlier ones may have stalled for long enough to be evicted.
+            Socket lastServed = stalled.get(stalled.size() - 2);
+            lastServed.shutdownOutput();
+            assertThat(new String(lastServed.getInputStream().readAllBytes(), UTF_8))
                     .endsWith("\"count\":" + ITEMS + "}\r\n0\r\n\r\n");
             for (Socket socket : stalled) {
                 socket.close();

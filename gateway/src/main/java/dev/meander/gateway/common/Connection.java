@@ -4,18 +4,16 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,14 +25,25 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     /** Longer than the minute for which load balancers tend to keep an idle connection. */
     private static final int IDLE_SECONDS = 75;
-    /** Never refused, so that small requests go on while large ones have used up the gateway's memory. */
-    private static final int GRANTED_BYTES = 16 << 10;
+    /** The same, while the gateway is near its limit of connections. */
+    private static final int CROWDED_IDLE_SECONDS = 3;
+    /** How many times its bytes the densest input takes once it is decoded. */
+    private static final int DECODED_GROWTH = 16;
 
     public final Worker worker;
     public final Channel channel;
 
     private final Queue<Object> waiting = new ArrayDeque<>();
+    private final Pace pace = new Pace();
+    private final Valve valve;
     private long heldBytes;
+    /** The part of {@link #heldBytes} that is input waiting its turn. */
+    private long waitingBytes;
+
+    private int lastSipBytes;
+    private long decoded;
+    private boolean listedAsStalled;
+    private boolean sipping;
     private boolean surplus;
     private boolean inputEnded;
     private boolean closing;
@@ -44,6 +53,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     protected Connection(Worker worker, Channel channel) {
         this.worker = worker;
         this.channel = channel;
+        this.valve = new Valve(pace, this::advance, this::hold);
     }
 
     /** Starts on a decoded message, or returns false to be offered it again later. */
@@ -58,9 +68,16 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Called when the connection has become writable or has closed. */
     protected abstract void wake();
 
+    /** Called after the decoder has taken these bytes, with whether they completed any message. */
+    protected void fed(int bytes, boolean anyMessage) {}
+
+    /** Joins the channel's pipeline, behind the protocol's codec. */
+    protected final void install(ChannelHandler... codec) {
+        channel.pipeline().addLast(valve).addLast(codec).addLast(this);
+    }
+
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
-        context.pipeline().addFirst(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS));
         worker.connections().add(this);
         surplus = worker.limits().connections.incrementAndGet() > Limits.MAX_CONNECTIONS;
     }
@@ -73,12 +90,14 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         waiting.forEach(ReferenceCountUtil::release);
         waiting.clear();
         worker.connections().remove(this);
+        worker.limits().clearStalled(this);
         worker.limits().connections.decrementAndGet();
         wake();
     }
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
+        decoded++;
         waiting.add(message);
         advance();
     }
@@ -98,8 +117,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             finish();
-        } else if (event instanceof IdleStateEvent && (surplus || !mayIdle())) {
-            close();
         }
     }
 
@@ -130,14 +147,77 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         } finally {
             advancing = false;
         }
-        channel.config().setAutoRead(waiting.isEmpty() && !inputEnded);
-        if (inputEnded && waiting.isEmpty() && !busy()) {
+        if (sipping) {
+            return;
+        }
+        decodeMore();
+        boolean drained = waiting.isEmpty() && !valve.hasInput();
+        channel.config().setAutoRead(drained && !inputEnded);
+        if (inputEnded && drained && !busy()) {
             closeWhenSent();
         }
     }
 
+    /** Feeds the decoder until a message has to wait, and counts the input that is left. */
+    private void decodeMore() {
+        sipping = true;
+        try {
+            while (!closing && waiting.isEmpty()) {
+                long before = decoded;
+                lastSipBytes = valve.sip();
+                if (lastSipBytes < 0) {
+                    break;
+                }
+                fed(lastSipBytes, decoded > before);
+            }
+        } finally {
+            sipping = false;
+        }
+        long bytes = valve.inputBytes() + (waiting.isEmpty() ? 0 : (long) DECODED_GROWTH * Math.max(0, lastSipBytes));
+        if (bytes != waitingBytes) {
+            holdInput(bytes - waitingBytes);
+            waitingBytes = bytes;
+        }
+    }
+
+    /** Counts a change in the input that is held. What has been read cannot be refused, so without room it resets. */
+    public final void holdInput(long bytes) {
+        if (bytes > 0 && !worker.limits().makeRoom(bytes, Math.min(heldBytes + bytes, Limits.SMALL_BYTES))) {
+            reset();
+        }
+        hold(bytes);
+    }
+
+    /** Drops a silent caller, and offers a stalled one for eviction. */
+    final void tick() {
+        pace.tick(valve.hasOutput() || (holdsMemory() && !busy()));
+        boolean crowded = surplus || worker.limits().isCrowded();
+        if (pace.isSilentFor(crowded ? CROWDED_IDLE_SECONDS : IDLE_SECONDS)
+                && (!mayIdle() || (crowded && decoded == 0))) {
+            if (valve.hasOutput()) {
+                reset();
+            } else {
+                close();
+            }
+        } else if (pace.isStalled()) {
+            worker.limits().setStalled(this, heldBytes);
+            listedAsStalled = true;
+        } else if (listedAsStalled) {
+            worker.limits().clearStalled(this);
+            listedAsStalled = false;
+        }
+    }
+
+    /** Gives up its memory to others, unless the caller has just gone on. */
+    final void evict() {
+        if (pace.isStalled() && channel.isActive()) {
+            worker.limits().evictions.incrementAndGet();
+            reset();
+        }
+    }
+
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
-    public final ChannelFuture send(Object message) {
+    public final void send(Object message) {
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {
@@ -145,13 +225,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
                 channel.flush();
             });
         }
-        return channel.write(message);
-    }
-
-    /** Sends a message and counts its bytes as held until they have left. */
-    public final void send(Object message, int bytes) {
-        hold(bytes);
-        send(message).addListener(sent -> release(bytes));
+        var _ = channel.write(message);
     }
 
     public final void closeWhenSent() {
@@ -166,6 +240,16 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         var _ = channel.close();
     }
 
+    /** Closes at once, drops what is unsent even from the kernel, and so that no caller takes it for a clean end. */
+    public final void reset() {
+        closing = true;
+        if (channel.isActive()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            // From the first handler on, since TLS would wait to say goodbye.
+            var _ = channel.pipeline().firstContext().close();
+        }
+    }
+
     /** Throws if this connection is one too many. It is then closed, once it has been told. */
     public final void admit() {
         if (surplus) {
@@ -177,14 +261,19 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Counts memory that is about to be held, or throws if the gateway has none to spare. */
     public final void reserve(long bytes) {
+        requireRoom(bytes);
+        hold(bytes);
+    }
+
+    /** Throws unless there is memory for so many more bytes. What is sent is counted by itself. */
+    public final void requireRoom(long bytes) {
         Limits limits = worker.limits();
-        if (heldBytes + bytes > GRANTED_BYTES && limits.heldBytes.get() + bytes > limits.maxHeldBytes) {
+        if (!limits.makeRoom(bytes, heldBytes + bytes)) {
             throw new MeanderException(
                     ErrorCode.OVERLOADED,
                     "requests and answers in progress fill the gateway's " + (limits.maxHeldBytes >> 20)
                             + " MiB for them; try again, or ask for less");
         }
-        hold(bytes);
     }
 
     /** Counts memory that is held already. Closing releases all of it. */

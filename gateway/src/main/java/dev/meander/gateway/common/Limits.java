@@ -1,18 +1,77 @@
 package dev.meander.gateway.common;
 
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What all connections of one gateway draw on. Safe for any thread. */
+/**
+ * What all connections of one gateway draw on. When memory runs short it is taken from stalled connections, and only
+ * then refused: first to large requests, and half as much later to small ones. Safe for any thread.
+ */
 public final class Limits {
     static final int MAX_CONNECTIONS = 10_000;
+    /** Never refused, so that probes and errors always get through. */
+    static final int TINY_BYTES = 2 << 10;
+    /** Takes in any answer that is not streamed. */
+    static final int SMALL_BYTES = 192 << 10;
 
     final AtomicInteger connections = new AtomicInteger();
     final AtomicLong heldBytes = new AtomicLong();
+    final AtomicLong evictions = new AtomicLong();
     final long maxHeldBytes;
+
+    /** What each stalled connection holds, the earliest to stall first. Guarded by itself. */
+    private final Map<Connection, Long> stalled = new LinkedHashMap<>();
 
     /** {@code maxHeldBytes} bounds the requests being read and the answers waiting to be sent, together. */
     public Limits(long maxHeldBytes) {
         this.maxHeldBytes = maxHeldBytes;
+    }
+
+    /**
+     * Whether there is room for so many more bytes, counting those of the connections that it evicts for them.
+     *
+     * @param total what the asker would then hold
+     */
+    boolean makeRoom(long bytes, long total) {
+        long excess = heldBytes.get() + bytes - maxHeldBytes;
+        if (excess <= 0) {
+            return true;
+        }
+        excess -= evict(excess);
+        return excess <= 0 || total <= TINY_BYTES || (total <= SMALL_BYTES && excess <= maxHeldBytes / 2);
+    }
+
+    boolean isCrowded() {
+        return connections.get() > MAX_CONNECTIONS * 9 / 10;
+    }
+
+    void setStalled(Connection connection, long bytes) {
+        synchronized (stalled) {
+            stalled.put(connection, bytes);
+        }
+    }
+
+    void clearStalled(Connection connection) {
+        synchronized (stalled) {
+            stalled.remove(connection);
+        }
+    }
+
+    /** Returns the bytes that will be free once each victim's loop has had a turn. */
+    private long evict(long wanted) {
+        long freed = 0;
+        synchronized (stalled) {
+            for (Iterator<Map.Entry<Connection, Long>> it = stalled.entrySet().iterator();
+                    freed < wanted && it.hasNext(); ) {
+                Map.Entry<Connection, Long> victim = it.next();
+                freed += victim.getValue();
+                victim.getKey().worker.loop().execute(victim.getKey()::evict);
+                it.remove();
+            }
+        }
+        return freed;
     }
 }

@@ -2,6 +2,7 @@ package dev.meander.gateway.common;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.wire.ClusterStatus;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -44,6 +45,11 @@ public final class Metrics {
         own("connections", "Open connections", limits.connections::get);
         own("held_bytes", "Memory held for requests and answers", limits.heldBytes::get);
         own("held_limit_bytes", "Held memory past which large requests are refused", () -> limits.maxHeldBytes);
+        CounterWithCallback.builder()
+                .name("meander_gateway_evictions")
+                .help("Stalled connections that were reset to free their memory")
+                .callback(callback -> callback.call((double) limits.evictions.get()))
+                .register(registry);
         own("heap_bytes", "Java heap in use", () -> runtime.totalMemory() - runtime.freeMemory());
     }
 

@@ -1,12 +1,15 @@
 package dev.meander.gateway.common;
 
 import dev.meander.client.AsyncClient;
+import dev.meander.client.Item;
 import dev.meander.net.Security;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.StatusRequest;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,9 +30,32 @@ public record Worker(
         Metrics metrics,
         Bytes scratch,
         Set<Connection> connections,
-        AtomicInteger commandWeight) {
+        AtomicInteger commandWeight,
+        ReadWindow reads) {
     public Worker(Executor loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
-        this(loop, client, security, limits, metrics, new Bytes(), new HashSet<>(), new AtomicInteger());
+        this(
+                loop,
+                client,
+                security,
+                limits,
+                metrics,
+                new Bytes(),
+                new HashSet<>(),
+                new AtomicInteger(),
+                new ReadWindow());
+    }
+
+    /** To be called every {@link Pace#TICK}. */
+    public void tick() {
+        List.copyOf(connections).forEach(Connection::tick);
+        reads.tick();
+    }
+
+    /** Reads an item, in its turn. */
+    public CompletableFuture<Optional<Item>> get(String layer, String id) {
+        return reads.run(
+                () -> client.get(layer, id),
+                found -> found.isPresent() ? found.get().value().length : 0);
     }
 
     public CompletableFuture<ClusterStatus> status(boolean withRanges) {

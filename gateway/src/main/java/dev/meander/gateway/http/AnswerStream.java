@@ -7,7 +7,9 @@ import dev.meander.client.Cursor;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Pages;
+import dev.meander.client.Search;
 import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.ItemsJson;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -24,6 +26,8 @@ final class AnswerStream {
     private static final int PART_BYTES = 128 << 10;
     /** The pages that the client reads ahead, and the parts that wait for the socket. */
     private static final int READ_AHEAD_BYTES = 4 << 20;
+    /** How many pages the client reads ahead. Each has at least one item, however large. */
+    private static final int READ_AHEAD_PAGES = 16;
     /** What an item of a sorted answer costs in memory beyond its id and value. */
     private static final int ROW_BYTES = 64;
 
@@ -33,13 +37,19 @@ final class AnswerStream {
     private final ItemsJson json;
     private final String type;
     private final boolean explain;
+    /** The size of the first part's page, once that part has been sent or refused. */
+    private final CompletableFuture<Long> begun = new CompletableFuture<>();
+
     private @Nullable Answer page;
     private @Nullable Cursor cursor;
     private @Nullable CompletableFuture<Optional<Answer>> next;
     private byte[] unsent;
     private boolean streaming;
+    private long readAheadBytes;
+    private long firstPageBytes;
+    private int largestValue;
 
-    AnswerStream(Exchange exchange, Pages<Answer> pages, ItemsJson.Style style, boolean explain) {
+    private AnswerStream(Exchange exchange, Pages<Answer> pages, ItemsJson.Style style, boolean explain) {
         this.exchange = exchange;
         this.pages = pages;
         this.scratch = exchange.worker().scratch();
@@ -50,7 +60,24 @@ final class AnswerStream {
         unsent = scratch.take();
     }
 
-    void run() {
+    static void send(Exchange exchange, Search search, ItemsJson.Style style, boolean explain) {
+        Worker worker = exchange.worker();
+        worker.reads()
+                .run(
+                        () -> {
+                            AnswerStream stream =
+                                    new AnswerStream(exchange, worker.client().stream(search), style, explain);
+                            stream.run();
+                            return stream.begun;
+                        },
+                        Long::longValue)
+                .exceptionally(thrown -> {
+                    exchange.fail(thrown);
+                    return null;
+                });
+    }
+
+    private void run() {
         try {
             if (!exchange.connection.channel.isActive()) {
                 throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
@@ -60,6 +87,11 @@ final class AnswerStream {
             scratch.setSize(0);
             pages.close();
             exchange.fail(e);
+            if (firstPageBytes > 0) {
+                begun.complete(firstPageBytes);
+            } else {
+                begun.completeExceptionally(e);
+            }
         }
     }
 
@@ -68,6 +100,7 @@ final class AnswerStream {
         scratch.add(unsent);
         while (scratch.size() < PART_BYTES) {
             if (cursor != null && cursor.next()) {
+                largestValue = Math.max(largestValue, cursor.valueLength());
                 json.add(cursor);
                 continue;
             }
@@ -96,13 +129,19 @@ final class AnswerStream {
 
     private void sendPart() {
         if (!streaming) {
-            long held = bytesOf(requireNonNull(page));
-            exchange.reserve(restHasCome() ? held : held + READ_AHEAD_BYTES);
+            firstPageBytes = bytesOf(requireNonNull(page));
+            readAheadBytes = restHasCome() ? 0 : Math.max(READ_AHEAD_BYTES, (long) READ_AHEAD_PAGES * largestValue);
+            exchange.reserve(firstPageBytes + readAheadBytes);
             streaming = true;
+        } else if (readAheadBytes > 0 && (long) READ_AHEAD_PAGES * largestValue > readAheadBytes) {
+            long more = (long) READ_AHEAD_PAGES * largestValue - readAheadBytes;
+            exchange.reserve(more);
+            readAheadBytes += more;
         }
         unsent = new byte[0];
         Channel channel = exchange.connection.channel;
         exchange.stream(type, scratch.take(channel.alloc()), false);
+        begun.complete(firstPageBytes);
         if (channel.isWritable() || !channel.isActive()) {
             exchange.worker().loop().execute(this::run);
         } else {
@@ -137,7 +176,9 @@ final class AnswerStream {
         if (streaming) {
             exchange.stream(type, rest, true);
         } else {
+            long bytes = rest.readableBytes();
             exchange.reply(type, rest);
+            begun.complete(bytes);
         }
     }
 }

@@ -13,7 +13,6 @@ import dev.meander.gateway.json.Json;
 import dev.meander.protocol.Link.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -40,6 +39,10 @@ final class Exchange {
 
     /** Room for the largest value with every byte escaped. */
     private static final int MAX_BODY_BYTES = 16 << 20;
+
+    private static final int SHORT_TARGET_CHARS = 256;
+    /** How many times its size a target of tiny parameters takes once it is split. */
+    private static final int TARGET_GROWTH = 32;
 
     final HttpConnection connection;
 
@@ -125,8 +128,19 @@ final class Exchange {
 
     /** Counts memory against the gateway's limit until the response is complete. Throws if there is none. */
     void reserve(long bytes) {
-        connection.reserve(bytes);
+        requireRoom(bytes);
+        connection.hold(bytes);
         heldBytes += bytes;
+    }
+
+    /** A refusal ends the connection, or else each request that was pipelined behind it would be run in vain. */
+    void requireRoom(long bytes) {
+        try {
+            connection.requireRoom(bytes);
+        } catch (MeanderException e) {
+            keepAlive = false;
+            throw e;
+        }
     }
 
     /** Replies with the future's JSON, or with its failure. */
@@ -157,7 +171,16 @@ final class Exchange {
     }
 
     void send(FullHttpResponse response, @Nullable ErrorCode error) {
-        connection.send(response, response.content().readableBytes());
+        try {
+            // A write's reply must go, whatever it takes, since a refusal would say that nothing was written.
+            if (error == null && requireNonNull(route).access() != Access.WRITE) {
+                requireRoom(response.content().readableBytes());
+            }
+        } catch (MeanderException e) {
+            response.release();
+            throw e;
+        }
+        connection.send(response);
         complete(error);
     }
 
@@ -170,11 +193,11 @@ final class Exchange {
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
             describe(head, type);
             HttpUtil.setTransferEncodingChunked(head, chunked);
-            connection.send(head, 0);
+            connection.send(head);
         }
-        connection.send(new DefaultHttpContent(part), part.readableBytes());
+        connection.send(new DefaultHttpContent(part));
         if (last) {
-            connection.send(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+            connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
             complete(null);
         }
     }
@@ -186,10 +209,7 @@ final class Exchange {
         }
         if (streaming) {
             // No last chunk, and a reset where HTTP/1.0 would take a plain close for the end.
-            if (connection.channel.isActive()) {
-                connection.channel.config().setOption(ChannelOption.SO_LINGER, 0);
-            }
-            connection.close();
+            connection.reset();
             complete(error.code());
             return;
         }
@@ -217,6 +237,9 @@ final class Exchange {
 
     private void begin() {
         connection.admit();
+        if (request.uri().length() > SHORT_TARGET_CHARS) {
+            reserve((long) TARGET_GROWTH * request.uri().length());
+        }
         target = new Target(request.uri());
         route = Route.find(request.method(), target.segments());
         boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
@@ -224,7 +247,7 @@ final class Exchange {
         Guard.check(request.headers(), route.access(), worker().security(), overLoopback);
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
-            connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0);
+            connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
@@ -265,6 +288,7 @@ final class Exchange {
     private void complete(@Nullable ErrorCode error) {
         answered = true;
         body = null;
+        target = null;
         connection.release(heldBytes);
         worker().metrics().record("http", route == null ? "unknown" : route.name(), error, startNanos);
         closeIfDue();

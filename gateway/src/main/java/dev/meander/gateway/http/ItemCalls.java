@@ -3,6 +3,7 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reading and writing items by name. */
 final class ItemCalls {
+    /** Room for one result of a batch, which may be an error's text. */
+    private static final int RESULT_BYTES = 400;
+
     private ItemCalls() {}
 
     static void get(Exchange exchange) {
@@ -27,10 +31,11 @@ final class ItemCalls {
         target.refuseOthers();
         exchange.reply(
                 SearchCalls.contentType(style),
-                exchange.worker()
-                        .client()
-                        .get(layer(target), id(target))
-                        .thenApply(item -> ItemsJson.item(item.orElseThrow(() -> absent(target)), style)));
+                exchange.worker().get(layer(target), id(target)).thenApply(found -> {
+                    Item item = found.orElseThrow(() -> absent(target));
+                    exchange.requireRoom(style.values() ? item.value().length : 0);
+                    return ItemsJson.item(item, style);
+                }));
     }
 
     static void put(Exchange exchange) {
@@ -47,6 +52,7 @@ final class ItemCalls {
     static void batch(Exchange exchange) {
         exchange.target().refuseOthers();
         List<WriteFields.Entry> entries = WriteFields.batch(exchange.takeBody());
+        exchange.reserve((long) RESULT_BYTES * entries.size());
         List<Write> writes = entries.stream()
                 .map(WriteFields.Entry::write)
                 .filter(Objects::nonNull)

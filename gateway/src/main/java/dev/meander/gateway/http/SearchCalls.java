@@ -3,8 +3,6 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.primitives.Longs;
-import dev.meander.client.Answer;
-import dev.meander.client.Pages;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.json.ItemsJson;
@@ -53,8 +51,7 @@ final class SearchCalls {
         if (!exchange.wantsBody()) {
             throw invalid("a search takes GET, not HEAD");
         }
-        Pages<Answer> pages = exchange.worker().client().stream(style.values() ? search : search.withoutValues());
-        new AnswerStream(exchange, pages, style, explain).run();
+        AnswerStream.send(exchange, style.values() ? search : search.withoutValues(), style, explain);
     }
 
     private static Search circle(Target target) {

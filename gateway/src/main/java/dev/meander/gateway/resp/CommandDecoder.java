@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -31,10 +32,18 @@ final class CommandDecoder extends ByteToMessageDecoder {
     private static final Pattern HTTP_LINE = Pattern.compile("(?is).* HTTP/\\d\\.\\d|POST\\b.*|Host:.*");
     private static final Pattern INLINE = Pattern.compile("[^\\x00-\\x08\\x0a-\\x1f\"']*+");
 
+    private static final byte[] NOTHING = {};
+
     private final RespConnection connection;
     private List<byte[]> parts = new ArrayList<>();
     private long missingParts;
+    /** The length that was announced for the argument being read, or -1 between arguments. */
     private int partBytes = -1;
+    /** Grows as its bytes come, so that a length alone takes no memory. */
+    private byte[] part = NOTHING;
+
+    private int partFilled;
+    private int unfinishedLineBytes;
     private long commandBytes;
     private boolean dead;
 
@@ -48,10 +57,17 @@ final class CommandDecoder extends ByteToMessageDecoder {
             while (!dead && out.isEmpty() && (partBytes < 0 ? readLine(in, out) : readPart(in, out))) {}
         } catch (MeanderException e) {
             dead = true;
+            connection.release(commandBytes);
+            parts = List.of();
+            part = NOTHING;
             out.add(new Fatal("Protocol error: " + e.getMessage()));
         }
         if (dead) {
             in.skipBytes(in.readableBytes());
+        }
+        if ((out.isEmpty() || !in.isReadable()) && in.readableBytes() != unfinishedLineBytes) {
+            connection.holdInput((long) in.readableBytes() - unfinishedLineBytes);
+            unfinishedLineBytes = in.readableBytes();
         }
     }
 
@@ -72,7 +88,8 @@ final class CommandDecoder extends ByteToMessageDecoder {
                 throw invalid("expected '$', got " + Errors.quote(in.toString(start, 1, ISO_8859_1)));
             }
             long bytes = length(in, start + 1, end, "bulk");
-            count(bytes + ARGUMENT_BYTES);
+            checkSize(bytes + ARGUMENT_BYTES);
+            count(ARGUMENT_BYTES);
             partBytes = (int) bytes;
         } else if (kind == '*') {
             missingParts = length(in, start + 1, end, "multibulk");
@@ -83,14 +100,23 @@ final class CommandDecoder extends ByteToMessageDecoder {
     }
 
     private boolean readPart(ByteBuf in, List<Object> out) {
-        if (in.readableBytes() < partBytes + 2) {
+        int filled = Math.min(partBytes, partFilled + in.readableBytes());
+        if (filled > part.length) {
+            int size = Math.clamp(2L * part.length, filled, partBytes);
+            count(size - part.length);
+            part = Arrays.copyOf(part, size);
+        }
+        in.readBytes(part, partFilled, filled - partFilled);
+        partFilled = filled;
+        if (filled < partBytes || in.readableBytes() < 2) {
             return false;
         }
-        byte[] part = new byte[partBytes];
-        if (in.readBytes(part).readByte() != '\r' || in.readByte() != '\n') {
+        if (in.readByte() != '\r' || in.readByte() != '\n') {
             throw invalid("a bulk string is longer than its length says");
         }
         parts.add(part);
+        part = NOTHING;
+        partFilled = 0;
         partBytes = -1;
         if (--missingParts == 0) {
             emit(out);
@@ -119,13 +145,17 @@ final class CommandDecoder extends ByteToMessageDecoder {
     }
 
     private void count(long bytes) {
+        checkSize(bytes);
+        connection.reserve(bytes);
+        commandBytes += bytes;
+    }
+
+    private void checkSize(long bytes) {
         int limit = connection.access == null ? MAX_STRANGER_BYTES : MAX_COMMAND_BYTES;
         if (commandBytes + bytes > limit) {
             throw invalid("a command is limited to " + limit + " bytes"
                     + (connection.access == null ? " before AUTH" : ", counting 32 for each argument"));
         }
-        connection.reserve(bytes);
-        commandBytes += bytes;
     }
 
     private void emit(List<Object> out) {

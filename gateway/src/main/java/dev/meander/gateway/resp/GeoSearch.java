@@ -85,7 +85,10 @@ final class GeoSearch {
         boolean nearest = query.count > 0
                 && query.count <= MAX_NEIGHBOURS
                 && (query.any || query.order == GeoQuery.Order.NEAREST_FIRST);
-        return (nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll())
+        return connection
+                .worker
+                .reads()
+                .run(() -> nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll(), done -> heldBytes)
                 .whenComplete((done, thrown) -> connection.release(heldBytes))
                 .thenApply(done -> this::write);
     }

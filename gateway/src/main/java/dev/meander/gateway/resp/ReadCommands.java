@@ -42,7 +42,7 @@ final class ReadCommands {
     }
 
     static CompletableFuture<Optional<Point>> locate(RespConnection connection, String layer, String member) {
-        return connection.client().get(layer, member).thenApply(item -> item.map(Point::snapped));
+        return connection.worker.get(layer, member).thenApply(item -> item.map(Point::snapped));
     }
 
     private static CompletableFuture<Reply> each(

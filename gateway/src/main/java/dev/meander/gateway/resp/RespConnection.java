@@ -11,7 +11,6 @@ import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.common.Worker;
 import dev.meander.protocol.Link.Access;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayDeque;
@@ -63,7 +62,7 @@ public final class RespConnection extends Connection {
     public static void serve(Worker worker, Channel channel) {
         RespConnection connection = new RespConnection(worker, channel);
         channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
-        channel.pipeline().addLast(new CommandDecoder(connection), connection);
+        connection.install(new CommandDecoder(connection));
     }
 
     AsyncClient client() {
@@ -199,8 +198,7 @@ public final class RespConnection extends Connection {
             release(next.reply.length);
             slots.remove();
         }
-        ByteBuf replies = out.take(channel.alloc());
-        send(replies, replies.readableBytes());
+        send(out.take(channel.alloc()));
         if (quitting && slots.isEmpty()) {
             closeWhenSent();
         }

@@ -13,6 +13,7 @@ import dev.meander.client.Pages;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.Worker;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -68,7 +69,7 @@ final class WriteCommands {
                                 layer,
                                 addition.id,
                                 connection.worker.loop(),
-                                () -> add(connection.client(), addition, System.nanoTime() + CONFLICT_RETRY_NANOS))
+                                () -> add(connection.worker, addition, System.nanoTime() + CONFLICT_RETRY_NANOS))
                         .thenApply(counted::test));
     }
 
@@ -96,10 +97,10 @@ final class WriteCommands {
     }
 
     /** Reads the value and writes it back on condition that the item is unchanged, so that no update of it is lost. */
-    private static CompletableFuture<Effect> add(AsyncClient client, Addition addition, long deadlineNanos) {
+    private static CompletableFuture<Effect> add(Worker worker, Addition addition, long deadlineNanos) {
         CompletableFuture<Optional<Item>> read =
-                addition.mayMove ? client.get(addition.layer, addition.id) : completedFuture(Optional.empty());
-        return read.thenCompose(found -> replace(client, addition, found.orElse(null)))
+                addition.mayMove ? worker.get(addition.layer, addition.id) : completedFuture(Optional.empty());
+        return read.thenCompose(found -> replace(worker.client(), addition, found.orElse(null)))
                 .exceptionallyCompose(thrown -> {
                     MeanderException error = Errors.of(thrown);
                     if (error.code() != ErrorCode.CONFLICT) {
@@ -109,7 +110,7 @@ final class WriteCommands {
                         return completedFuture(Effect.NONE);
                     }
                     return System.nanoTime() - deadlineNanos < 0
-                            ? add(client, addition, deadlineNanos)
+                            ? add(worker, addition, deadlineNanos)
                             : failedFuture(new MeanderException(
                                     ErrorCode.OVERLOADED, "others kept changing " + Errors.quote(addition.id)));
                 });

@@ -1,0 +1,128 @@
+package dev.meander.gateway.common;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a socket and its protocol's codec, and counts the bytes that wait in each direction. Input stays
+ * bytes until it is asked for, a sip at a time, since decoded it takes many times the memory.
+ */
+final class Valve extends ChannelDuplexHandler {
+    private static final int SIP_BYTES = 4 << 10;
+    /** Output leaves in slices, so that a slow reader of a large reply is seen to move. */
+    private static final int SLICE_BYTES = 32 << 10;
+    /** The objects around a buffer that waits to be sent. */
+    private static final int WRITE_BYTES = 256;
+
+    private final Pace pace;
+    private final Runnable onInput;
+    private final LongConsumer onOutput;
+    private final Queue<ByteBuf> input = new ArrayDeque<>(2);
+    private @Nullable ChannelHandlerContext context;
+    private long inputBytes;
+    private int unsentWrites;
+    private boolean endPending;
+
+    /** @param onOutput takes each change in the memory that output holds */
+    Valve(Pace pace, Runnable onInput, LongConsumer onOutput) {
+        this.pace = pace;
+        this.onInput = onInput;
+        this.onOutput = onOutput;
+    }
+
+    /** The memory of the input that has not been passed on. */
+    long inputBytes() {
+        return inputBytes;
+    }
+
+    boolean hasInput() {
+        return !input.isEmpty();
+    }
+
+    boolean hasOutput() {
+        return unsentWrites > 0;
+    }
+
+    /** Passes the next few bytes, or else the end of the input, to the decoder. Returns how many; -1 for nothing. */
+    int sip() {
+        ChannelHandlerContext here = context;
+        ByteBuf first = input.peek();
+        if (here == null || (first == null && !endPending)) {
+            return -1;
+        }
+        if (first == null) {
+            endPending = false;
+            here.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+            return 0;
+        }
+        int bytes = Math.min(first.readableBytes(), SIP_BYTES);
+        // A decoder that kept part of a large buffer would keep all of it.
+        boolean whole = first.capacity() <= SIP_BYTES;
+        ByteBuf sip = whole ? first : first.readBytes(bytes);
+        if (whole || !first.isReadable()) {
+            inputBytes -= input.remove().capacity();
+            if (!whole) {
+                first.release();
+            }
+        }
+        here.fireChannelRead(sip);
+        return bytes;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext added) {
+        context = added;
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext removed) {
+        context = null;
+        input.forEach(ByteBuf::release);
+        input.clear();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext here, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        pace.moved(bytes.readableBytes());
+        inputBytes += bytes.capacity();
+        input.add(bytes);
+        onInput.run();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext here, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            endPending = true;
+            onInput.run();
+        } else {
+            here.fireUserEventTriggered(event);
+        }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
+        ByteBuf bytes = (ByteBuf) message;
+        long held = (long) bytes.readableBytes() + WRITE_BYTES;
+        unsentWrites++;
+        onOutput.accept(held);
+        while (bytes.readableBytes() > SLICE_BYTES) {
+            here.write(bytes.readRetainedSlice(SLICE_BYTES)).addListener(sent -> pace.moved(SLICE_BYTES));
+        }
+        int last = bytes.readableBytes();
+        here.write(bytes, promise.unvoid()).addListener(sent -> {
+            pace.moved(last);
+            if (--unsentWrites == 0) {
+                pace.caughtUp();
+            }
+            onOutput.accept(-held);
+        });
+    }
+}
