@@ -60,8 +60,9 @@ final class Residency {
     /** Of rows and logs, as of the last tick, load or eviction. */
     private long used;
 
-    /** Set aside for loads and snapshots in progress. */
-    private long reserved;
+    // Set aside for those in progress.
+    private long loadBytes;
+    private long snapshotBytes;
 
     private long logBytes;
 
@@ -138,7 +139,7 @@ final class Residency {
     }
 
     private boolean fitsAmply(Replica replica) {
-        return used + reserved + estimate(replica.state().meta()) < budget * FILL_TO;
+        return used + loadBytes + snapshotBytes + estimate(replica.state().meta()) < budget * FILL_TO;
     }
 
     /** What a range's rows will take, loaded or as a snapshot. */
@@ -147,19 +148,21 @@ final class Residency {
     }
 
     /**
-     * Sets memory aside until it is {@link #release}d, evicting for it if need be. False if there is none to be had yet.
-     * What could never fit is let in alone, since a range must be in memory to be split.
+     * Sets memory aside for a snapshot until it is {@link #release}d. False if other snapshots take too much. It does not
+     * queue with loads, which may never end, and gets its room as ranges become free to evict.
      */
     boolean reserve(long bytes) {
-        evictDownTo(budget - reserved - bytes);
-        boolean fits = used + reserved + bytes <= budget || (reserved == 0 && staying.isEmpty());
-        reserved += fits ? bytes : 0;
-        return fits;
+        if (snapshotBytes > 0 && snapshotBytes + bytes > budget / 2) {
+            return false;
+        }
+        snapshotBytes += bytes;
+        makeRoom(0);
+        return true;
     }
 
     void release(long bytes) {
-        reserved -= bytes;
-        checkState(reserved >= 0, "more memory is released than was reserved");
+        snapshotBytes -= bytes;
+        checkState(snapshotBytes >= 0, "more memory is released than was reserved");
     }
 
     void cancel(Replica replica) {
@@ -178,7 +181,7 @@ final class Residency {
         }
         // Logs shrink only once they are applied or a snapshot is sent, so they must not take the room for that.
         used += Math.min(logBytes, budget / 2);
-        evictDownTo(budget - reserved);
+        makeRoom(0);
         startReads();
         if (!replicas.importing()) {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
@@ -197,12 +200,13 @@ final class Residency {
         }
     }
 
-    /** Ground goes first: writes fall evenly on all homes, so none of those is ever cold. */
-    private void evictDownTo(long bytes) {
+    /** Evicts until so much more fits, and says whether it does. Ground goes first: writes fall evenly on all homes, so none of those is ever cold. */
+    private boolean makeRoom(long wantedBytes) {
+        long bytes = budget - loadBytes - snapshotBytes - wantedBytes;
         long now = services.loop().nanos();
         staying.values().removeIf(loadedNanos -> now - loadedNanos > MIN_STAY_NANOS);
         if (used <= bytes) {
-            return;
+            return true;
         }
         List<Replica> coldestFirst = replicas.all().stream()
                 .filter(replica -> replica.state().memoryBytes() > 0 && !staying.containsKey(replica))
@@ -216,6 +220,7 @@ final class Residency {
             evict(state);
             services.counters().count(RANGES_EVICTED);
         }
+        return used <= bytes;
     }
 
     private void evict(RangeState state) {
@@ -233,9 +238,11 @@ final class Residency {
                 continue;
             }
             long bytes = estimate(replica.state().meta());
-            if (!reserve(bytes)) {
+            // What can never fit is let in alone, since a range must be in memory to be split.
+            if (!makeRoom(bytes) && (reads > 0 || !staying.isEmpty())) {
                 return;
             }
+            loadBytes += bytes;
             wanted.removeFirst();
             RangeState.Loader loader = replica.state().loader();
             reading.put(replica, loader);
@@ -246,7 +253,7 @@ final class Residency {
 
     private void finish(Replica replica, RangeState.Loader loader, long reservedBytes) {
         reads--;
-        release(reservedBytes);
+        loadBytes -= reservedBytes;
         if (reading.remove(replica, loader)) {
             loader.install();
             used += replica.state().memoryBytes();
