@@ -45,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ExportCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            RecoverCommand.class,
             ServerProcess.class,
             GatewayProcess.class,
             CredentialsCommand.class,

@@ -197,7 +197,8 @@ public final class Calls {
                 || message.hasStep()
                 || message.hasSnapshot()
                 || message.hasMap()
-                || message.hasControl();
+                || message.hasControl()
+                || message.hasRecovery();
     }
 
     private final class Connection implements Link.Handler {

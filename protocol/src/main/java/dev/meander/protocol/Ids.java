@@ -9,7 +9,24 @@ import java.util.random.RandomGenerator;
 public final class Ids {
     private static final int SERIAL_BITS = 23;
 
+    /** A generation is an epoch, which only a recovery raises, followed by a count of changes in this many bits. */
+    private static final int COUNT_BITS = 24;
+
     private Ids() {}
+
+    public static long epochOf(long generation) {
+        return generation >>> COUNT_BITS;
+    }
+
+    public static long firstGeneration(long epoch) {
+        return epoch << COUNT_BITS | 1;
+    }
+
+    /** Above both. Its count is too, so a range that absorbs one of a later epoch gives out no replica id twice. */
+    public static long mergedGeneration(long left, long right) {
+        long counts = (1L << COUNT_BITS) - 1;
+        return Math.max(left & ~counts, right & ~counts) + Math.max(left & counts, right & counts) + 1;
+    }
 
     public static long newNode(RandomGenerator random) {
         return random.nextLong(1, 1L << (63 - SERIAL_BITS));

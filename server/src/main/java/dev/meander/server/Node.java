@@ -27,8 +27,11 @@ import dev.meander.server.home.LocateService;
 import dev.meander.server.home.WriteService;
 import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
+import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.SavedState;
+import dev.meander.server.recovery.RecoveryService;
+import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -46,6 +49,11 @@ public final class Node {
         void rebuild(String reason);
 
         void refuse(String reason);
+
+        /** What earlier calls of {@link #rebuild} have left. */
+        default SetAside setAside() {
+            return SetAside.NONE;
+        }
     }
 
     private final NodeConfig config;
@@ -61,13 +69,14 @@ public final class Node {
     private final WriteService writes;
     private final LocateService locator;
     private final Relay relay;
+    private final RecoveryService recovery;
     private boolean stopped;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
         this.loop = loop;
         this.network = network;
-        SavedState saved = SavedState.read(disk, loop.random());
+        SavedState saved = SavedState.read(disk.recover(), loop.random());
         ClusterMap map = new ClusterMap(loop.random().nextLong());
         map.learn(saved.servers());
         map.setElectionMs((int)
@@ -93,6 +102,7 @@ public final class Node {
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         this.cluster = new ClusterService(host);
+        this.recovery = new RecoveryService(shared, host, new ReplicaAdmin(replicas), owner.setAside());
     }
 
     public void start() {
@@ -170,8 +180,10 @@ public final class Node {
             reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that"));
         } else if (message.getCluster() != host.cluster() && message.getCluster() != 0 && host.cluster() != 0) {
             reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster"));
-        } else if (host.cluster() == 0 && !message.hasControl()) {
+        } else if (host.cluster() == 0 && !message.hasControl() && !message.hasRecovery()) {
             reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster"));
+        } else if (recovery.turnsAway(message, reply)) {
+            services.counters().count(Counters.Event.GIVEN_UP_REFUSED);
         } else if (message.getRelayTo() != 0) {
             relay.pass(message, reply);
         } else if (replicas.rollback.isStuck() && (message.hasQuery() || message.hasFetch())) {
@@ -202,6 +214,7 @@ public final class Node {
                 reply.accept(Message.newBuilder().setMapReply(services.map().changesSince(message.getMap())));
             case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
             case CONTROL -> cluster.handle(reply.link(), message);
+            case RECOVERY -> recovery.handle(message.getRecovery(), reply);
             default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a request: " + message.getBodyCase()));
         }
     }
@@ -209,6 +222,7 @@ public final class Node {
     private static Link.Access accessFor(Message message) {
         return switch (message.getBodyCase()) {
             case WRITE -> Link.Access.WRITE;
+            case RECOVERY -> Link.Access.ADMIN;
             case STEP, PEER, SNAPSHOT -> Link.Access.PEER;
             default -> Link.Access.READ;
         };

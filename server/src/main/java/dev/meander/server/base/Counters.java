@@ -41,6 +41,7 @@ public final class Counters {
         RANGES_EVICTED,
         RANGES_FILLED_ON_DISK,
         STALE_DISKS_SEEN,
+        GIVEN_UP_REFUSED,
         LOG_BATCHES,
         PEER_BATCHES,
         CHECKPOINTS

@@ -28,6 +28,7 @@ final class Problems {
     private final Map<Long, ServerState> servers = new HashMap<>();
     private final List<Long> withoutMajority = new ArrayList<>();
     private final Set<String> needed = new TreeSet<>();
+    private final List<Long> held = new ArrayList<>();
     private final List<Long> leaderless = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
     private final List<Long> noSpare = new ArrayList<>();
@@ -44,7 +45,7 @@ final class Problems {
 
     /** Of the ranges that were inspected. */
     boolean allServe() {
-        return withoutMajority.isEmpty() && leaderless.isEmpty() && tooFew.isEmpty();
+        return withoutMajority.isEmpty() && held.isEmpty() && leaderless.isEmpty() && tooFew.isEmpty();
     }
 
     /** Asked once, after every range has been inspected. */
@@ -96,6 +97,8 @@ final class Problems {
             absent.stream()
                     .filter(server -> server.getState() != Server.State.GONE && !disks.containsKey(server.getId()))
                     .forEach(server -> needed.add(nameOf(server.getId())));
+        } else if (range.getHeldBy() != 0) {
+            held.add(range.getId());
         } else if (voters < policy.minReplicas()) {
             tooFew.add(range.getId());
         } else if (state.leader() == 0 || (RangeKind.of(range) == RangeKind.GROUND && range.getReadersCount() == 0)) {
@@ -142,6 +145,10 @@ final class Problems {
 
     private void addRangeProblems(boolean tiled) {
         add(withoutMajority, "Ranges without a majority, whose queries and writes fail", bringBack(needed));
+        add(
+                held,
+                "Ranges that a recovery has taken out of service",
+                "If none is running, run `meander recover --accept-loss` again.");
         add(
                 tooFew,
                 "Ranges that do not serve until they have " + policy.minReplicas() + " replicas",

@@ -1,10 +1,13 @@
 package dev.meander.server.ground;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.Change;
+import dev.meander.wire.Note;
 import dev.meander.wire.WireItem;
+import java.util.function.Consumer;
 
 /** An item as it is stored and held in memory, laid out as in {@link Rows}. */
 public final class GroundRows {
@@ -13,6 +16,14 @@ public final class GroundRows {
     /** False for the rows that hold pages of notes. */
     public static boolean isItem(byte[] rowName) {
         return !Notes.isPage(rowName);
+    }
+
+    /** For a row that is no item. */
+    public static void forEachNote(Key key, byte[] row, Consumer<Note> action) {
+        NotePage page = new NotePage(key, row);
+        for (int end = page.end(); end > 0; end = page.previous(end)) {
+            action.accept(page.toWire(end));
+        }
     }
 
     public static WireItem item(ItemName name, byte[] row) {

@@ -330,6 +330,7 @@ final class GroundTarget {
         return StepRequest.newBuilder()
                 .setRange(id())
                 .setGeneration(hint.getRange().getGeneration())
-                .setKey(Wire.of(about));
+                .setKey(Wire.of(about))
+                .setSender(services.node());
     }
 }

@@ -60,7 +60,8 @@ final class HomeLeader {
     boolean isCurrent() {
         return !ended
                 && replica.leadership().orElse(null) == leadership
-                && replica.span().equals(span);
+                && replica.span().equals(span)
+                && !replica.isHeld();
     }
 
     void submit(Request request) {

@@ -13,6 +13,7 @@ import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
+import dev.meander.wire.HomeMend;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
@@ -134,6 +135,9 @@ public final class HomeState implements RangeState {
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
         }
+        if (batch.hasMend()) {
+            mend(batch.getMend(), changes);
+        }
         int again = batch.getAgainCount();
         Decision[] decisions = new Decision[again + batch.getWritesCount()];
         for (int i = 0; i < again; i++) {
@@ -216,6 +220,27 @@ public final class HomeState implements RangeState {
                 .toList();
         store(name, row, new HomeRow(row.cell(), version, receipts), changes);
         return new Decision(null, renumbered, true, false);
+    }
+
+    private void mend(HomeMend mend, Changes changes) {
+        for (Place place : mend.getRowsList()) {
+            ItemName name = ItemName.of(place.getName());
+            Pending dropped = pending.of(name);
+            if (dropped != null) {
+                pending.remove(dropped.change.getVersion());
+            }
+            HomeRow row = table().get(name);
+            // No client has the id 0. The row of an item that does not exist is deleted when its last receipt expires.
+            Receipt sweep =
+                    place.getCell() == HomeRow.NOWHERE ? new Receipt(0, 0, highestVersion + 1, false, false) : null;
+            store(
+                    name,
+                    row,
+                    new HomeRow(place.getCell(), place.getVersion(), row.liveReceipts(forgotten, sweep)),
+                    changes);
+        }
+        highestVersion = Math.max(highestVersion, mend.getMark());
+        forgotten = Math.max(forgotten, mend.getForgotten());
     }
 
     private long nextVersion(long atLeast) {

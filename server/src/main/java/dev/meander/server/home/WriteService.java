@@ -134,7 +134,7 @@ public final class WriteService {
             leader.end();
         }
         Leadership leadership = home.leadership().orElse(null);
-        if (leadership == null) {
+        if (leadership == null || home.isHeld()) {
             return null;
         }
         leader = new HomeLeader(services, replicas, ground, home, leadership);

@@ -46,6 +46,8 @@ final class Merger {
                 && right.kind() == RangeKind.GROUND
                 && right.span().start().equals(left.span().end())
                 && Leadership.isSteady(right.descriptor())
+                && !left.isHeld()
+                && !right.isHeld()
                 && nodes(right).equals(nodes(left))
                 && nodes(left).stream().allMatch(left.peers()::canLead)
                 && isFollowedByAll(left)
@@ -102,7 +104,7 @@ final class Merger {
                             .setSpan(range.getSpan().toBuilder()
                                     .setEndCell(other.getSpan().getEndCell())
                                     .setEndHash(other.getSpan().getEndHash()))
-                            .setGeneration(Math.max(range.getGeneration(), other.getGeneration()) + 1)
+                            .setGeneration(Ids.mergedGeneration(range.getGeneration(), other.getGeneration()))
                             .setSplits(range.getSplits() + other.getSplits())
                             .setMoves(range.getMoves() + other.getMoves())
                             .setMerges(range.getMerges() + other.getMerges() + 1))

@@ -25,6 +25,17 @@ public interface RangeState {
         void install();
     }
 
+    /** That of the ground range which two neighbours merge into. */
+    static RangeMeta merged(RangeMeta left, RangeMeta right) {
+        return RangeMeta.newBuilder()
+                .setItems(left.getItems() + right.getItems())
+                .setBytes(left.getBytes() + right.getBytes())
+                .setMark(Math.max(left.getMark(), right.getMark()))
+                .setForgotten(Math.min(left.getForgotten(), right.getForgotten()))
+                .setFloor(Math.max(left.getFloor(), right.getFloor()))
+                .build();
+    }
+
     RangeMeta meta();
 
     long items();

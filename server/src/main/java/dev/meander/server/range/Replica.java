@@ -29,6 +29,8 @@ public final class Replica {
         UNCONFIRMED,
         /** Made by a split or a snapshot that no checkpoint holds yet, so a crash would undo it. */
         UNSAVED,
+        /** A recovery is replacing its range. It keeps its rows and its log, as they are, for that. */
+        SEALED,
         REMOVED
     }
 
@@ -167,6 +169,11 @@ public final class Replica {
 
     /** The answer to a request that only a leader can serve. */
     public Failure notLeader() {
+        if (isHeld() && leadership().isPresent()) {
+            return Wire.failure(
+                    Failure.Code.UNAVAILABLE,
+                    "range " + id() + " is out of service until `meander recover` has finished");
+        }
         boolean lost = role.lacksMajority(services.loop().nanos());
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
@@ -212,12 +219,18 @@ public final class Replica {
         return descriptor.getLeaseMs() * 1_000_000L;
     }
 
-    /** Until it has enough voters a range serves nothing, so no write ever rests on too few disks. */
+    /** Whether a recovery has taken the range out of service. */
+    public boolean isHeld() {
+        return descriptor.getHeldBy() != 0;
+    }
+
+    /** A range serves nothing while it is held, nor until it has enough voters: no write may rest on too few disks. */
     public boolean replicated() {
         int old = descriptor.getMembers().getOldVotersCount();
         int voters = descriptor.getMembers().getVotersCount();
-        return (old == 0 ? voters : Math.min(old, voters))
-                >= services.settings().get(Setting.REPLICAS_MIN);
+        return !isHeld()
+                && (old == 0 ? voters : Math.min(old, voters))
+                        >= services.settings().get(Setting.REPLICAS_MIN);
     }
 
     ReplicaRecord record() {
@@ -336,6 +349,13 @@ public final class Replica {
         if (record.getRange().getGeneration() > descriptor.getGeneration()) {
             describe(record.getRange());
         }
+    }
+
+    /** Until this process ends, it neither votes, logs, applies nor answers. */
+    void seal() {
+        standing = Standing.SEALED;
+        reader.lease.giveUp();
+        resign();
     }
 
     /** Gives up its leadership and its ties. */

@@ -3,6 +3,7 @@ package dev.meander.server.range;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
 import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
+import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -24,6 +25,7 @@ import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.Server;
 import dev.meander.wire.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -297,6 +299,13 @@ public final class Replicas {
     /** Removes the replica if the map proves that it has left its range, or its range has been absorbed. */
     void removeIfGarbage(Replica replica) {
         if (confirmed() && replica.standing != Standing.REMOVED && isSuperseded(replica.descriptor(), replica.self())) {
+            RangeDescriptor successor =
+                    requireNonNull(services.map().route(replica.span().start())).range();
+            if (isGivenUp() || (successor.getRevived() && successor.getId() != replica.id())) {
+                // It may be the best copy of some keys, or hold writes that only its folder will keep.
+                replica.seal();
+                return;
+            }
             Replica left = get(replica.descriptor().getFrozenInto());
             // A left neighbour that has yet to apply the merge needs these rows.
             if (left == null
@@ -304,6 +313,11 @@ public final class Replicas {
                 destroy(replica);
             }
         }
+    }
+
+    private boolean isGivenUp() {
+        Server self = services.map().server(services.node());
+        return self != null && self.getState() == Server.State.GONE;
     }
 
     boolean isSuperseded(RangeDescriptor range, long replica) {

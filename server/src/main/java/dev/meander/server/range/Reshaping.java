@@ -91,8 +91,7 @@ final class Reshaping {
         Replica right =
                 requireNonNull(replicas.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
         checkState(right.descriptor().getFrozenInto() == left.id(), "range %s is not frozen", right.id());
-        RangeMeta a = left.state().meta();
-        RangeMeta b = right.state().meta();
+        RangeMeta meta = RangeState.merged(left.state().meta(), right.state().meta());
         boolean resident = left.state().resident() || right.state().resident();
         left.state().save(replicas.persistence.changes());
         right.state().save(replicas.persistence.changes());
@@ -101,15 +100,7 @@ final class Reshaping {
         }
         replicas.retire(right);
         left.describe(merged);
-        RangeState state = replicas.states.create(
-                left.span(),
-                RangeMeta.newBuilder()
-                        .setItems(a.getItems() + b.getItems())
-                        .setBytes(a.getBytes() + b.getBytes())
-                        .setMark(Math.max(a.getMark(), b.getMark()))
-                        .setForgotten(Math.min(a.getForgotten(), b.getForgotten()))
-                        .setFloor(Math.max(a.getFloor(), b.getFloor()))
-                        .build());
+        RangeState state = replicas.states.create(left.span(), meta);
         if (left.state().resident() && right.state().resident()) {
             state.takeOver(left.state(), right.state());
         }

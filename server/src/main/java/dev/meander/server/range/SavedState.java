@@ -37,8 +37,7 @@ public record SavedState(
     static final long SERVERS_RECORD = 2;
 
     /** An empty disk is given a new node id. */
-    public static SavedState read(Disk disk, RandomGenerator random) {
-        Disk.Recovered recovered = disk.recover();
+    public static SavedState read(Disk.Recovered recovered, RandomGenerator random) {
         Map<Long, List<RaftState>> logged = new HashMap<>();
         long beat = 0;
         for (byte[] bytes : recovered.batches()) {

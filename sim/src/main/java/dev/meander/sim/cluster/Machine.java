@@ -8,11 +8,13 @@ import dev.meander.server.Node;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Settings;
+import dev.meander.server.recovery.SetAside;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.SimDisk;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.SimSetAside;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.List;
@@ -29,7 +31,7 @@ public final class Machine {
     private NodeConfig config;
     private @Nullable Running running;
     private int outages = 1;
-    /** A server may give up its disk only if that has gone back in time, or has been drained. */
+    /** A server may give up its disk only if that has gone back in time, has been drained, or a recovery has run. */
     boolean mayRebuild;
 
     /** Starts out stopped. */
@@ -111,6 +113,7 @@ public final class Machine {
     /** Only while it is stopped. */
     public void wipe() {
         drive.image = new DiskImage();
+        drive.setAside.clear();
         mayRebuild = false;
     }
 
@@ -142,8 +145,14 @@ public final class Machine {
             }
             world.count("disk.given-up");
             stop(false);
-            wipe();
+            drive.setAside();
+            mayRebuild = false;
             world.after(world.between(10 * MILLIS, 2 * SECONDS), Machine.this::start);
+        }
+
+        @Override
+        public SetAside setAside() {
+            return new SimSetAside(loop, drive);
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.meander.sim.world;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,10 @@ public final class DiskImage implements Changes.Target {
 
     public SortedMap<Long, byte[]> records() {
         return records;
+    }
+
+    Disk.Recovered recovered() {
+        return new Disk.Recovered(new TreeMap<>(records), new ArrayList<>(batches));
     }
 
     DiskImage copyRows(Span span) {

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One process's use of a disk. Only what has reached the {@link DiskImage} outlives it. */
@@ -18,6 +17,9 @@ public final class SimDisk implements Disk {
     /** The state of the hardware, which outlives the process. */
     public static final class Drive {
         public DiskImage image = new DiskImage();
+        /** The images that the server has given up, oldest first. */
+        public final List<DiskImage> setAside = new ArrayList<>();
+
         public long syncNanos = MILLIS / 2;
         /** Added to the time that reading a span takes. */
         public long readNanos;
@@ -25,6 +27,12 @@ public final class SimDisk implements Disk {
         public int nearlyFull;
         /** No write succeeds while this is positive. */
         public int full;
+
+        /** Only while no process uses it. */
+        public void setAside() {
+            setAside.add(image);
+            image = new DiskImage();
+        }
     }
 
     /** Writes that reach the image in order, a group at a time. */
@@ -95,7 +103,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public Recovered recover() {
-        return new Recovered(new TreeMap<>(image.records()), new ArrayList<>(image.batches));
+        return image.recovered();
     }
 
     @Override

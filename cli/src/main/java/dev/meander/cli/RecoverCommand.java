@@ -1,0 +1,210 @@
+package dev.meander.cli;
+
+import static dev.meander.cli.Terminal.number;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.net.NettyRuntime;
+import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.server.recovery.coordinator.Findings.LostRange;
+import dev.meander.server.recovery.coordinator.Findings.Remnant;
+import dev.meander.server.recovery.coordinator.Recovery;
+import dev.meander.server.recovery.coordinator.RecoveryException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover",
+        description =
+                "Show the ranges that have lost their majority for good, and bring them back from the copies left.")
+final class RecoverCommand extends ClientCommand {
+    /** Of the heap, for each item that is being compared; well over what it takes. */
+    private static final int BYTES_PER_ITEM = 1000;
+
+    private static final int ITEMS_SHOWN = 20;
+
+    @Option(
+            names = "--accept-loss",
+            description = "Do it, and give up the servers that do not answer. Without this, nothing is changed.")
+    private boolean acceptLoss;
+
+    @Override
+    public Integer call() {
+        Findings findings = run();
+        if (json) {
+            terminal().printJson(toJson(findings));
+        } else {
+            print(findings);
+        }
+        return Exit.OK;
+    }
+
+    private Findings run() {
+        List<String> seeds = cluster.clientOptions().servers();
+        long itemsPerPass = Runtime.getRuntime().maxMemory() / BYTES_PER_ITEM;
+        CompletableFuture<Findings> crashed = new CompletableFuture<>();
+        try (NettyRuntime loop = NettyRuntime.start("recover", cluster.security(), crashed::completeExceptionally)) {
+            Recovery recovery = new Recovery(loop, loop, seeds, itemsPerPass, terminal()::say);
+            return CompletableFuture.supplyAsync(() -> recovery.run(acceptLoss), loop)
+                    .thenCompose(run -> run)
+                    .applyToEither(crashed, findings -> findings)
+                    .join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RecoveryException stopped) {
+                throw new MeanderException(codeOf(stopped), Terminal.visible(String.valueOf(stopped.getMessage())));
+            }
+            throw e;
+        }
+    }
+
+    private static ErrorCode codeOf(RecoveryException stopped) {
+        return switch (stopped.code()) {
+            case INVALID -> ErrorCode.INVALID;
+            case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
+            default -> ErrorCode.UNAVAILABLE;
+        };
+    }
+
+    private void print(Findings findings) {
+        if (!findings.needsRecovery()) {
+            line("Every range has its majority, and homes and ground agree. There is nothing to recover.");
+            return;
+        }
+        if (!findings.lost().isEmpty()) {
+            printLost(findings);
+        }
+        if (findings.unfinished()) {
+            line("An earlier recovery was interrupted, and left ranges out of service.");
+        }
+        if (findings.disagreements() > 0) {
+            line("Items on which homes and ground " + (acceptLoss ? "disagreed: " : "disagree: ")
+                    + number(findings.disagreements()));
+        }
+        printItems("Items that went back to an older version", findings.setBack());
+        printItems("Items of which no copy is left", findings.gone());
+        line(
+                acceptLoss
+                        ? "Recovered. The cluster serves."
+                        : "Nothing was changed. Servers that can come back with their disks lose nothing, so try that"
+                                + " first. Otherwise run this again with --accept-loss.");
+    }
+
+    private void printLost(Findings findings) {
+        line("Ranges that " + (acceptLoss ? "had" : "have") + " lost their majority: "
+                + number(findings.lost().size()));
+        Table table = new Table(5, "RANGE", "KIND", "MISSING", "BEST COPY", "OTHER COPIES", "ITEMS");
+        for (LostRange range : findings.lost()) {
+            List<String> copies = Lists.transform(range.copies(), RecoverCommand::describe);
+            table.add(
+                    range.id() == 0 ? "unknown" : Long.toString(range.id()),
+                    kind(range),
+                    String.join(",", range.missing()),
+                    copies.isEmpty() ? "none" : copies.getFirst(),
+                    copies.stream().skip(1).collect(joining(", ")),
+                    copies.isEmpty() ? "" : number(range.copies().getFirst().items()));
+        }
+        line("");
+        table.lines().forEach(terminal()::print);
+        line("");
+        line("What may be lost:");
+        findings.lost().stream()
+                .sorted(Comparator.comparing(LostRange::kind))
+                .map(RecoverCommand::mayLose)
+                .distinct()
+                .forEach(loss -> line("  " + loss));
+        findings.unreadable().forEach(folder -> line("A set-aside folder cannot be read, and is not used: " + folder));
+        if (!findings.givenUp().isEmpty()) {
+            line("Disks that " + (acceptLoss ? "were" : "would be") + " given up: "
+                    + String.join(", ", findings.givenUp())
+                    + ". Should one come back, its server sets the folder aside and starts empty.");
+        }
+    }
+
+    private static String mayLose(LostRange range) {
+        return switch (range.kind()) {
+            case GROUND -> {
+                if (range.copies().isEmpty()) {
+                    yield "Ground with no copy: every item on it.";
+                }
+                yield range.copies().getFirst().damaged()
+                        ? "Ground with a damaged copy: the items in its bad blocks, and the writes that it had not received."
+                        : "Ground with a copy: the writes that this copy had not received.";
+            }
+            case HOME ->
+                "Homes: no item that is on the ground, from which they are rebuilt; only writes that were in progress.";
+            case CONTROL -> "The control range: no item.";
+        };
+    }
+
+    private static String describe(Remnant copy) {
+        return copy.server()
+                + (copy.folder().isEmpty() ? "" : "/" + copy.folder())
+                + (copy.damaged() ? " (damaged)" : "");
+    }
+
+    private void printItems(String what, Findings.Items items) {
+        if (items.count() > 0) {
+            line(what + ": " + number(items.count()));
+            items.first().stream().limit(ITEMS_SHOWN).forEach(name -> line("  " + name));
+            if (items.count() > ITEMS_SHOWN) {
+                line("  and " + number(items.count() - ITEMS_SHOWN) + " more");
+            }
+        }
+    }
+
+    private void line(String text) {
+        terminal().print(Terminal.visible(text));
+    }
+
+    private Map<String, ?> toJson(Findings findings) {
+        return Map.of(
+                "needed", findings.needsRecovery(),
+                "recovered", acceptLoss && findings.needsRecovery(),
+                "ranges", Lists.transform(findings.lost(), RecoverCommand::toJson),
+                "given_up", findings.givenUp(),
+                "unreadable", findings.unreadable(),
+                "unfinished", findings.unfinished(),
+                "disagreements", findings.disagreements(),
+                "items_set_back", toJson(findings.setBack()),
+                "items_lost", toJson(findings.gone()));
+    }
+
+    private static Map<String, ?> toJson(LostRange range) {
+        return new TreeMap<>(Map.of(
+                "id", range.id(),
+                "kind", kind(range),
+                "missing", range.missing(),
+                "may_lose", mayLose(range),
+                "copies", Lists.transform(range.copies(), RecoverCommand::toJson)));
+    }
+
+    private static Map<String, ?> toJson(Remnant copy) {
+        return new TreeMap<>(Map.of(
+                "server", copy.server(),
+                "folder", copy.folder(),
+                "items", copy.items(),
+                "last_index", copy.lastIndex(),
+                "damaged", copy.damaged()));
+    }
+
+    private static Map<String, ?> toJson(Findings.Items items) {
+        return new TreeMap<>(Map.of(
+                "count",
+                items.count(),
+                "first",
+                Lists.transform(items.first(), name -> new TreeMap<>(Map.of("layer", name.layer(), "id", name.id())))));
+    }
+
+    private static String kind(LostRange range) {
+        return range.kind().name().toLowerCase(Locale.ROOT);
+    }
+}

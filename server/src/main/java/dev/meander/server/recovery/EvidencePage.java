@@ -1,0 +1,97 @@
+package dev.meander.server.recovery;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.ground.GroundRows;
+import dev.meander.server.home.HomeRow;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
+import dev.meander.wire.Evidence;
+import dev.meander.wire.Note;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.WireItem;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+
+/** Turns a range's stored rows into one page of what they say of each item. May run on the disk's thread. */
+final class EvidencePage implements Disk.RowReader {
+    private final Key from;
+    private final byte[] afterName;
+    private final Key end;
+    private final Span homes;
+    private final Map<Long, Change> pending;
+    private final RecoveryReply.Builder page = RecoveryReply.newBuilder();
+    private int room;
+
+    EvidencePage(RecoveryRequest request, Span range, RangeMeta meta, int pageBytes) {
+        RecoveryRequest.Scan scan = request.getScan();
+        from = Wire.key(request.getKey());
+        afterName = scan.getAfterName().toByteArray();
+        end = Key.min(range.end(), Wire.key(scan.getEnd()));
+        homes = Wire.span(scan.getHomes());
+        pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
+        room = pageBytes;
+        page.setNext(Wire.of(end)).setMark(meta.getMark());
+    }
+
+    RecoveryReply.Builder page() {
+        return page;
+    }
+
+    @Override
+    public void row(Key key, byte[] name, byte[] value) {
+        boolean begun = from.isBefore(key) || (from.equals(key) && Arrays.compareUnsigned(name, afterName) > 0);
+        if (!begun || !key.isBefore(end) || room <= 0) {
+            return;
+        }
+        if (RangeKind.of(key) == RangeKind.HOME) {
+            addHome(name, HomeRow.decode(ByteBuffer.wrap(value)));
+        } else if (!GroundRows.isItem(name)) {
+            GroundRows.forEachNote(key, value, this::addNote);
+        } else if (homes.contains(Key.home(key.hash()))) {
+            WireItem item = GroundRows.item(new ItemName(name), value);
+            add(evidence(Evidence.Kind.ITEM, item.getName(), item.getVersion())
+                    .setCell(key.cell())
+                    .setLat(item.getLat())
+                    .setLon(item.getLon()));
+        }
+        if (room <= 0) {
+            page.setNext(Wire.of(key)).setAfterName(ByteString.copyFrom(name));
+        }
+    }
+
+    private void addHome(byte[] name, HomeRow row) {
+        Evidence.Builder home = evidence(Evidence.Kind.HOME, ByteString.copyFrom(name), row.version())
+                .setCell(row.cell());
+        Change change = pending.get(row.version());
+        if (change != null && change.getName().equals(home.getName())) {
+            home.setPending(change.toBuilder().clearName().clearValue());
+        }
+        add(home);
+    }
+
+    private void addNote(Note note) {
+        if (homes.contains(ItemName.of(note.getName()).homeKey())) {
+            Evidence.Kind kind = note.getDeleted() ? Evidence.Kind.DELETED : Evidence.Kind.MOVED;
+            add(evidence(kind, note.getName(), note.getVersion()));
+        }
+    }
+
+    private static Evidence.Builder evidence(Evidence.Kind kind, ByteString name, long version) {
+        return Evidence.newBuilder().setKind(kind).setName(name).setVersion(version);
+    }
+
+    private void add(Evidence.Builder evidence) {
+        Evidence built = evidence.build();
+        room -= built.getSerializedSize();
+        page.addEvidence(built);
+    }
+}

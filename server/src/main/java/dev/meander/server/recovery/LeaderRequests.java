@@ -1,0 +1,212 @@
+package dev.meander.server.recovery;
+
+import com.google.common.collect.Maps;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.cluster.Host;
+import dev.meander.server.config.Setting;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.range.Leadership;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.ReplicaAdmin;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.HomeMend;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.Server;
+import dev.meander.wire.StepRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of a recovery that only a range's leader can serve. {@code UNAVAILABLE} and {@code MISROUTED} mean that
+ * the coordinator should ask again, and {@code CONFLICT} that another run has taken the range over.
+ */
+final class LeaderRequests {
+    /** A page of evidence is this many pieces of a snapshot. */
+    private static final int CHUNKS_PER_PAGE = 16;
+
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    private final Services services;
+    private final Host host;
+    private final ReplicaAdmin replicas;
+
+    LeaderRequests(Services services, Host host, ReplicaAdmin replicas) {
+        this.services = services;
+        this.host = host;
+        this.replicas = replicas;
+    }
+
+    void handle(RecoveryRequest request, Consumer<Message.Builder> reply) {
+        Key key = Wire.key(request.getKey());
+        Replica replica = replicas.owning(key);
+        Leadership leader = replica == null ? null : replica.leadership().orElse(null);
+        if (replica == null || leader == null) {
+            reply.accept(
+                    Message.newBuilder().setFailure(replica == null ? replicas.notHere(key) : replica.notLeader()));
+            return;
+        }
+        Call call = new Call(request, replica, leader, reply);
+        switch (request.getBodyCase()) {
+            case HOLD -> call.hold();
+            case SCAN -> leader.confirm(() -> services.loop().execute(call::scan), call::notLeader);
+            case DEPART -> call.depart();
+            case MEND -> call.mend();
+            case ENROLL -> call.enroll();
+            default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a step of a recovery"));
+        }
+    }
+
+    private final class Call {
+        final RecoveryRequest request;
+        final Replica replica;
+        final Leadership leader;
+        final Consumer<Message.Builder> reply;
+        final Span span;
+
+        Call(RecoveryRequest request, Replica replica, Leadership leader, Consumer<Message.Builder> reply) {
+            this.request = request;
+            this.replica = replica;
+            this.leader = leader;
+            this.reply = reply;
+            this.span = replica.span();
+        }
+
+        void hold() {
+            RangeDescriptor range = replica.descriptor();
+            long wanted = request.getHold() ? request.getRun() : 0;
+            if (range.getHeldBy() == wanted) {
+                leader.confirm(this::done, this::notLeader);
+            } else if (request.getHold() && !range.getRevived() && replica.kind() != RangeKind.HOME) {
+                reply.accept(Wire.failed(Failure.Code.INVALID, "only homes and revived ranges are held"));
+            } else if (request.getHold() || isHeld()) {
+                replicas.redescribe(
+                        replica,
+                        range.toBuilder().setHeldBy(wanted).setRevived(request.getHold() && range.getRevived()));
+                later();
+            }
+        }
+
+        /** Rows are read from the disk, so a scan loads nothing into memory. */
+        void scan() {
+            boolean held = replica.descriptor().getHeldBy() != 0;
+            if (replica.leadership().isEmpty() || !replica.span().equals(span)) {
+                notLeader();
+            } else if (held && replica.applied() < leader.lastIndex()) {
+                // Writes that were proposed just after the hold.
+                later();
+            } else {
+                int pageBytes = (int) Math.min(
+                        MAX_PAGE_BYTES, CHUNKS_PER_PAGE * services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
+                EvidencePage rows =
+                        new EvidencePage(request, span, replica.state().meta(), pageBytes);
+                RangeHint hint = replica.hint();
+                replicas.read(
+                        replica, rows, () -> RecoveryService.answer(rows.page().setRange(hint), reply));
+            }
+        }
+
+        void depart() {
+            Failure obstacle = replica.descriptor().getHeldBy() == 0 ? leader.obstacle() : null;
+            if (obstacle != null || replica.kind() != RangeKind.GROUND) {
+                reply.accept(Message.newBuilder().setFailure(obstacle != null ? obstacle : wrongKind()));
+                return;
+            }
+            StepRequest.Builder steps = StepRequest.newBuilder();
+            request.getDepart().getStepsList().stream()
+                    .filter(step -> span.contains(StepService.keyOf(step)))
+                    .forEach(steps::addSteps);
+            propose(Command.newBuilder().setSteps(steps));
+        }
+
+        void mend() {
+            if (replica.kind() != RangeKind.HOME) {
+                reply.accept(Message.newBuilder().setFailure(wrongKind()));
+            } else if (isHeld()) {
+                HomeMend.Builder mend = request.getMend().toBuilder().clearRows();
+                request.getMend().getRowsList().stream()
+                        .filter(row -> span.contains(ItemName.of(row.getName()).homeKey()))
+                        .forEach(mend::addRows);
+                // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
+                mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : 0);
+                propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)));
+            }
+        }
+
+        /** The roster learns of the servers that it lacks, and of those that are given up. */
+        void enroll() {
+            if (replica.kind() != RangeKind.CONTROL) {
+                reply.accept(Message.newBuilder().setFailure(wrongKind()));
+                return;
+            }
+            Map<Long, Server> roster = Maps.uniqueIndex(host.roster(), Server::getId);
+            List<Server> news = request.getEnroll().getServersList().stream()
+                    .filter(server -> isNews(server, roster.get(server.getId())))
+                    .toList();
+            if (news.isEmpty()) {
+                done();
+            } else {
+                news.forEach(server -> host.propose(Command.newBuilder().setEnroll(server), applied -> {}));
+                later();
+            }
+        }
+
+        private static boolean isNews(Server server, @Nullable Server listed) {
+            return listed == null || (server.getState() == Server.State.GONE && listed.getState() != Server.State.GONE);
+        }
+
+        /** If not, the caller has been told. */
+        private boolean isHeld() {
+            boolean held = replica.descriptor().getHeldBy() == request.getRun();
+            if (!held) {
+                reply.accept(RecoveryService.takenOver());
+            }
+            return held;
+        }
+
+        private void propose(Command.Builder command) {
+            // A split that was logged first has made the command miss some of its keys.
+            Consumer<@Nullable Object> complete = result -> {
+                if (replica.span().equals(span)) {
+                    done();
+                } else {
+                    later();
+                }
+            };
+            if (!leader.propose(command.build(), complete, this::notLeader)) {
+                notLeader();
+            }
+        }
+
+        private void done() {
+            RecoveryService.answer(
+                    RecoveryReply.newBuilder().setRange(replica.hint()).setNext(Wire.of(span.end())), reply);
+        }
+
+        private void later() {
+            reply.accept(Message.newBuilder()
+                    .setFailure(Wire.failure(Failure.Code.UNAVAILABLE, "range " + replica.id() + " is busy").toBuilder()
+                            .addHints(replica.hint())));
+        }
+
+        private void notLeader() {
+            reply.accept(Message.newBuilder().setFailure(replica.notLeader()));
+        }
+
+        private Failure wrongKind() {
+            return Wire.failure(Failure.Code.INVALID, request.getBodyCase() + " is not for a range of this kind");
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package dev.meander.server.recovery;
+
+import com.google.common.collect.Lists;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.cluster.Host;
+import dev.meander.server.range.ReplicaAdmin;
+import dev.meander.server.range.SavedState;
+import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.Server;
+import dev.meander.wire.WireSpan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the coordinator of a recovery. A server obeys only the run that fenced it last, and forgets that run when it
+ * restarts. So whatever a run has sealed here is still sealed whenever one of its later requests is obeyed.
+ */
+public final class RecoveryService {
+    /** How long a survey waits for the followers of the ranges that are led here. */
+    public static final long CONFIRM_NANOS = 1_000_000_000L;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryService.class);
+
+    private final Services services;
+    private final Host host;
+    private final ReplicaAdmin replicas;
+    private final SetAside setAside;
+    private final Surveyor surveyor;
+    private final LeaderRequests leaders;
+    private long run;
+
+    public RecoveryService(Services services, Host host, ReplicaAdmin replicas, SetAside setAside) {
+        this.services = services;
+        this.host = host;
+        this.replicas = replicas;
+        this.setAside = setAside;
+        this.surveyor = new Surveyor(services, host, replicas, setAside);
+        this.leaders = new LeaderRequests(services, host, replicas);
+    }
+
+    public void handle(RecoveryRequest request, Consumer<Message.Builder> reply) {
+        Runnable done = () -> answer(RecoveryReply.newBuilder(), reply);
+        switch (request.getBodyCase()) {
+            case SURVEY ->
+                surveyor.survey(
+                        request.getSurvey(),
+                        survey -> answer(RecoveryReply.newBuilder().setSurvey(survey.setRun(run)), reply));
+            case FENCE -> {
+                if (run == request.getRun() || run == request.getFence().getPreviousRun()) {
+                    run = request.getRun();
+                    fence(request.getFence(), done);
+                } else {
+                    reply.accept(takenOver());
+                }
+            }
+            case REVIVE -> ifObeyed(request, reply, () -> revive(request, reply, done));
+            case DISCARD ->
+                ifObeyed(request, reply, () -> {
+                    request.getDiscard().getRevivedList().forEach(services.map()::learn);
+                    replicas.discardSealed(done);
+                });
+            case GIVEN_UP -> services.map().learn(request.getGivenUp());
+            default -> leaders.handle(request, reply);
+        }
+    }
+
+    /**
+     * Whether the sender of a message has been given up, in which case it is told so. It may only have been cut off,
+     * and have another such server with which it makes a majority of a range that has been replaced.
+     */
+    public boolean turnsAway(Message message, Consumer<Message.Builder> reply) {
+        if (!message.hasPeer() && !message.hasStep()) {
+            return false;
+        }
+        Server sender = services.map()
+                .server(
+                        message.hasPeer()
+                                ? message.getPeer().getFrom()
+                                : message.getStep().getSender());
+        if (sender == null || sender.getState() != Server.State.GONE) {
+            return false;
+        }
+        RecoveryRequest.Builder notice = RecoveryRequest.newBuilder().setGivenUp(sender);
+        services.calls().send(sender.getAddress(), Message.newBuilder().setRecovery(notice));
+        if (message.hasStep()) {
+            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the cluster has given up " + sender.getName()));
+        }
+        return true;
+    }
+
+    static void answer(RecoveryReply.Builder answer, Consumer<Message.Builder> reply) {
+        reply.accept(Message.newBuilder().setRecoveryReply(answer));
+    }
+
+    static Message.Builder takenOver() {
+        return Wire.failed(Failure.Code.CONFLICT, "it has restarted, or another recovery has taken over");
+    }
+
+    private void ifObeyed(RecoveryRequest request, Consumer<Message.Builder> reply, Runnable action) {
+        if (run != 0 && request.getRun() == run) {
+            action.run();
+        } else {
+            reply.accept(takenOver());
+        }
+    }
+
+    private void fence(RecoveryRequest.Fence fence, Runnable saved) {
+        if (host.cluster() == 0) {
+            host.joined(fence.getCluster());
+        }
+        fence.getServersList().forEach(services.map()::learn);
+        for (WireSpan span : fence.getSpansList()) {
+            replicas.seal(Wire.span(span));
+        }
+        replicas.whenSaved(saved);
+    }
+
+    private void revive(RecoveryRequest request, Consumer<Message.Builder> reply, Runnable saved) {
+        RecoveryRequest.Revive revive = request.getRevive();
+        List<RangeDescriptor> ranges = revive.getRangesList();
+        if (ranges.stream().allMatch(range -> replicas.get(range.getId()) != null)) {
+            replicas.whenSaved(saved);
+            return;
+        }
+        Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+        Consumer<Rebuild.Result> found = built -> ifObeyed(request, reply, () -> {
+            if (replicas.found(ranges, firstMetas(revive, built.metas()), built.rows(), saved)) {
+                LOG.warn(
+                        "a recovery founds ranges {} from {}",
+                        Lists.transform(ranges, RangeDescriptor::getId),
+                        revive.hasSource()
+                                ? "a copy of range "
+                                        + revive.getSource().getRange().getId()
+                                : "nothing");
+            } else {
+                failed.accept("a replica that is not sealed holds those keys");
+            }
+        });
+        if (!revive.hasSource()) {
+            found.accept(new Rebuild.Result(
+                    Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), new Changes()));
+            return;
+        }
+        open(revive.getSource().getFolder(), failed, shelf -> {
+            ReplicaRecord copy = shelf.record(revive.getSource().getRange().getId());
+            if (copy == null) {
+                failed.accept(
+                        "the copy of range " + revive.getSource().getRange().getId() + " is gone");
+            } else {
+                new Rebuild(replicas.states(), shelf, failed).run(copy, Lists.transform(ranges, Wire::span), found);
+            }
+        });
+    }
+
+    /** A step that the lost range had taken, and that comes again late, must not pass for new: hence the floor. */
+    private static List<RangeMeta> firstMetas(RecoveryRequest.Revive revive, List<RangeMeta> copied) {
+        List<RangeMeta> metas = new ArrayList<>();
+        for (int i = 0; i < copied.size(); i++) {
+            RangeMeta.Builder meta = copied.get(i).toBuilder();
+            switch (RangeKind.of(revive.getRanges(i))) {
+                case GROUND -> meta.setFloor(Math.max(meta.getFloor(), revive.getFloor()));
+                case CONTROL -> meta.addAllRoster(revive.getRosterList());
+                case HOME -> {}
+            }
+            metas.add(meta.build());
+        }
+        return metas;
+    }
+
+    private void open(String folder, Consumer<String> failed, Consumer<Shelf> opened) {
+        if (folder.isEmpty()) {
+            opened.accept(Shelf.of(replicas));
+            return;
+        }
+        setAside.list(listing -> {
+            Disk.Recovered contents = listing.folders().get(folder);
+            if (contents == null) {
+                failed.accept(folder + " can no longer be read");
+            } else {
+                opened.accept(Shelf.of(
+                        setAside,
+                        folder,
+                        SavedState.read(contents, services.loop().random())));
+            }
+        });
+    }
+}

@@ -1,0 +1,59 @@
+package dev.meander.server.recovery;
+
+import com.google.common.collect.Maps;
+import dev.meander.protocol.Wire;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.ReplicaAdmin;
+import dev.meander.server.range.SavedState;
+import dev.meander.storage.Disk;
+import dev.meander.wire.ReplicaRecord;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The copies in one place: a server's replicas, or one of its set-aside folders. */
+interface Shelf {
+    /** Null if it has no copy of that range. */
+    @Nullable
+    ReplicaRecord record(long range);
+
+    /** Reads the rows as of the record's last applied entry. */
+    void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed);
+
+    /** Only those that are sealed stand still, so only those may be read. */
+    static Shelf of(ReplicaAdmin replicas) {
+        return new Shelf() {
+            @Override
+            public @Nullable ReplicaRecord record(long range) {
+                Replica replica = replicas.get(range);
+                return replica == null ? null : replicas.record(replica);
+            }
+
+            @Override
+            public void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
+                Replica replica = replicas.get(record.getRange().getId());
+                if (replica != null && replicas.isSealed(replica)) {
+                    replicas.read(replica, reader, done);
+                } else {
+                    failed.accept("range " + record.getRange().getId() + " is not sealed here");
+                }
+            }
+        };
+    }
+
+    static Shelf of(SetAside setAside, String folder, SavedState saved) {
+        Map<Long, ReplicaRecord> records =
+                Maps.uniqueIndex(saved.replicas(), record -> record.getRange().getId());
+        return new Shelf() {
+            @Override
+            public @Nullable ReplicaRecord record(long range) {
+                return records.get(range);
+            }
+
+            @Override
+            public void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
+                setAside.read(folder, Wire.span(record.getRange()), reader, done, failed);
+            }
+        };
+    }
+}

@@ -1,0 +1,54 @@
+package dev.meander.server.recovery.coordinator;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
+import java.util.List;
+
+/**
+ * What a recovery found and, if it was allowed to, did.
+ *
+ * @param lost the ranges that had no majority, in key order
+ * @param givenUp the names of the servers whose disks must never serve again
+ * @param unreadable the set-aside folders that could not be read, each with its server and the reason
+ * @param unfinished whether an earlier recovery had been interrupted, and left ranges out of service
+ * @param disagreements the items on which homes and ground disagreed; not counted by a look at a cluster with ranges
+ *     that are lost or out of service
+ * @param setBack the items of which a home or a note knew a newer version than any copy left
+ * @param gone the items that a home knew, and of which no copy is left
+ */
+public record Findings(
+        List<LostRange> lost,
+        List<String> givenUp,
+        List<String> unreadable,
+        boolean unfinished,
+        long disagreements,
+        Items setBack,
+        Items gone) {
+
+    /**
+     * @param id 0 if nobody remembers the range
+     * @param missing the names of its voters that hold no replica of it, or do not answer
+     * @param copies best first
+     */
+    public record LostRange(long id, RangeKind kind, Span span, List<String> missing, List<Remnant> copies) {}
+
+    /**
+     * One copy of a lost range.
+     *
+     * @param folder the set-aside folder that holds it, or empty for a replica
+     * @param lastIndex where its log ends
+     * @param damaged whether some of its rows cannot be read
+     */
+    public record Remnant(String server, String folder, long items, long lastIndex, boolean damaged) {}
+
+    /** @param first the names of up to {@link #NAMED} of them */
+    public record Items(long count, List<ItemName> first) {
+        public static final int NAMED = 10_000;
+    }
+
+    /** Whether there is, or was, anything to do. */
+    public boolean needsRecovery() {
+        return !lost.isEmpty() || unfinished || disagreements > 0;
+    }
+}

@@ -1,0 +1,195 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Copy;
+import dev.meander.wire.DiskState;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.RecoveryReply.Survey;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recovery would give up, and what it would bring each lost key back from. A pure function of a census.
+ *
+ * @param lost the keys that need new ranges
+ * @param givenUp the nodes that must never serve again with their present disks
+ * @param revivals in key order; together they have exactly the lost keys
+ */
+record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
+    /**
+     * One new range.
+     *
+     * @param former the newest descriptor that anybody remembers for its first key
+     * @param copies best first; none if it starts empty
+     */
+    record Revival(Span span, @Nullable RangeDescriptor former, List<Copy> copies) {}
+
+    /** One of the ranges that a copy's log ends in. */
+    private record Part(Copy copy, RangeDescriptor range, Span span) {}
+
+    /** Raft's own order: of two logs of one range, the later holds every committed entry that the other does. */
+    private static final Comparator<Part> BY_LOG = Comparator.comparing((Part part) -> !part.copy.getDamaged())
+            .thenComparingLong(part -> part.copy.getLastTerm())
+            .thenComparingLong(part -> part.copy.getLastIndex())
+            .thenComparing(part -> part.copy.getFolder().isEmpty());
+
+    /** Of two ranges that share a key, the one with the higher generation has taken over from the other. */
+    private static final Comparator<Part> BY_DESCENT = Comparator.comparingLong(
+                    (Part part) -> part.copy.getGeneration())
+            .thenComparingLong(part -> part.range.getGeneration());
+
+    /** The census must have asked about all of {@code leaderless}. If the plan has more keys, take another. */
+    static Plan of(Census census, ClusterMap known, SpanSet leaderless) {
+        ClusterMap newest = new ClusterMap(0);
+        List<Part> parts = new ArrayList<>();
+        for (Copy copy : census.copies()) {
+            for (RangeDescriptor range : copy.getPartsList()) {
+                parts.add(new Part(copy, range, Wire.span(range)));
+                newest.learn(RangeHint.newBuilder().setRange(range).build());
+            }
+        }
+        census.joined()
+                .forEach(node ->
+                        newest.learn(requireNonNull(census.answers().get(node)).getMap()));
+        List<Revival> revivals = new ArrayList<>();
+        for (Span span : leaderless.spans()) {
+            divide(span, parts, newest, revivals);
+        }
+        SortedSet<Long> givenUp = revivals.isEmpty() ? new TreeSet<>() : toGiveUp(census, known, newest, revivals);
+        SpanSet lost = new SpanSet(leaderless.spans());
+        for (Copy leader : census.leaders()) {
+            if (isDraggedDown(leader.getRange(), census, leaderless, givenUp)) {
+                lost.add(Wire.span(leader.getRange()));
+            }
+        }
+        return new Plan(lost, givenUp, revivals);
+    }
+
+    /** Cuts the span wherever a copy or a known range begins or ends, and joins neighbours with the same best copy. */
+    private static void divide(Span span, List<Part> all, ClusterMap newest, List<Revival> revivals) {
+        List<Part> parts = all.stream().filter(part -> part.span.overlaps(span)).toList();
+        TreeSet<Key> cuts = new TreeSet<>(List.of(Key.FIRST_HOME, Key.CONTROL, span.end()));
+        Stream.concat(
+                        parts.stream().map(Part::span),
+                        newest.routes(span).stream().map(ClusterMap.Route::span))
+                .forEach(each -> cuts.addAll(List.of(each.start(), each.end())));
+        Key start = span.start();
+        Part previous = null;
+        for (Key end : cuts.subSet(span.start(), false, span.end(), true)) {
+            List<Part> ranked = rank(parts, start);
+            Part best = ranked.isEmpty() ? null : ranked.getFirst();
+            if (best != null && best.equals(previous)) {
+                Revival last = revivals.removeLast();
+                revivals.add(new Revival(new Span(last.span.start(), end), last.former, last.copies));
+            } else {
+                ClusterMap.Route route = newest.route(start);
+                revivals.add(new Revival(
+                        new Span(start, end),
+                        route == null ? null : route.range(),
+                        ranked.stream().map(Part::copy).toList()));
+            }
+            previous = best;
+            start = end;
+        }
+    }
+
+    /** The parts that have the key, best first. */
+    private static List<Part> rank(List<Part> parts, Key key) {
+        Map<Long, List<Part>> byRange = parts.stream()
+                .filter(part -> part.span.contains(key))
+                .sorted(BY_LOG.reversed())
+                .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toList()));
+        return byRange.values().stream()
+                .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /**
+     * The disks that are proven old. Of the silent ones: the members of lost ranges, those that a restarted server waits
+     * for, those that another has replaced under the same name, and all if nobody knows who holds some key.
+     */
+    private static SortedSet<Long> toGiveUp(
+            Census census, ClusterMap known, ClusterMap newest, List<Revival> revivals) {
+        List<RangeDescriptor> ranges = new ArrayList<>();
+        for (Revival revival : revivals) {
+            newest.routes(revival.span).forEach(route -> ranges.add(route.range()));
+            revival.copies.stream().limit(1).forEach(best -> ranges.add(best.getRange()));
+        }
+        Set<Long> members = ranges.stream()
+                .flatMap(range -> Wire.replicas(range.getMembers()).stream())
+                .map(Ids::nodeOf)
+                .collect(toCollection(HashSet::new));
+        census.answers()
+                .values()
+                .forEach(answer -> members.addAll(answer.getDisk().getAwaitedList()));
+        boolean holdersUnknown = revivals.stream().anyMatch(revival -> revival.former == null);
+        Set<String> names = census.answers().values().stream()
+                .map(survey -> survey.getSelf().getName())
+                .collect(toSet());
+        SortedSet<Long> givenUp = new TreeSet<>();
+        for (Server server : known.servers()) {
+            Survey answer = census.answers().get(server.getId());
+            boolean unwanted = answer == null
+                    ? holdersUnknown || members.contains(server.getId()) || names.contains(server.getName())
+                    : answer.getDisk().getVerdict() == DiskState.Verdict.OUTDATED;
+            if (unwanted && server.getState() != Server.State.GONE) {
+                givenUp.add(server.getId());
+            }
+        }
+        return givenUp;
+    }
+
+    /**
+     * Whether a range that still has a leader cannot outlive the recovery, and so must be founded anew too. That loses
+     * nothing, since a majority of its logs is at hand.
+     */
+    private static boolean isDraggedDown(RangeDescriptor range, Census census, SpanSet lost, Set<Long> givenUp) {
+        Span span = Wire.span(range);
+        boolean mergesWithLost = (range.hasMerge() && lost.contains(span.end()))
+                || (range.getFrozenInto() != 0
+                        && lost.spans().stream().anyMatch(other -> other.end().equals(span.start())));
+        boolean losesMajority = Stream.of(
+                        range.getMembers().getVotersList(), range.getMembers().getOldVotersList())
+                .filter(voters -> !voters.isEmpty())
+                .anyMatch(voters -> 2
+                                * voters.stream()
+                                        .map(Ids::nodeOf)
+                                        .filter(givenUp::contains)
+                                        .count()
+                        >= voters.size());
+        // A member that has yet to apply a split may hold lost keys too, and is sealed for those.
+        boolean losesMember = Wire.replicas(range.getMembers()).stream()
+                .map(member -> census.answers().get(Ids.nodeOf(member)))
+                .filter(Objects::nonNull)
+                .flatMap(survey -> survey.getCopiesList().stream())
+                .filter(copy -> copy.getFolder().isEmpty()
+                        && copy.getRange().getId() == range.getId()
+                        && Wire.isMember(range, copy.getReplica()))
+                .anyMatch(copy -> copy.getSealed() || lost.overlaps(Wire.span(copy.getRange())));
+        return mergesWithLost || losesMajority || losesMember;
+    }
+}

@@ -1,0 +1,351 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Clocks;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Copy;
+import dev.meander.wire.DiskState;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeMend;
+import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryReply.Survey;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.RecoveryRequest.Fence;
+import dev.meander.wire.Server;
+import dev.meander.wire.StatusRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One run of a recovery.
+ *
+ * <ol>
+ *   <li><b>Survey.</b> Keys are lost if no range has led them for longer than an election takes.
+ *   <li><b>Fence.</b> The servers that answer seal their replicas of those keys, and write off the silent ones.
+ *   <li><b>Revive.</b> New ranges are founded from the best copies. They are held: they serve nothing yet.
+ *   <li><b>Mend.</b> All homes are held too, and are made to agree with the ground.
+ *   <li><b>Release,</b> once the read leases of the old replicas have run out.
+ * </ol>
+ *
+ * <p>Each step follows from what the servers hold. Sealed ranges stay leaderless and held ones stay held, so the next
+ * run finishes what an interrupted one began.
+ */
+public final class Recovery {
+    private static final long POLL_NANOS = Session.SECOND / 4;
+    private static final long PATIENCE_NANOS = 60 * Session.SECOND;
+    /** Servers that are asked whether they can reach one that this process cannot. */
+    private static final int WITNESSES = 5;
+    /** Above any revision that the roster gives out, so that no later record takes its place. */
+    private static final long FINAL_REVISION = 1L << 62;
+
+    private final Session session;
+    private final Census.Taker surveys;
+    private final long itemsPerPass;
+    private final Consumer<String> progress;
+    private final Report report;
+
+    /**
+     * @param itemsPerPass how many items to compare at a time; each takes about 400 bytes
+     * @param progress takes lines for a person to read
+     */
+    public Recovery(Loop loop, Network network, List<String> seeds, long itemsPerPass, Consumer<String> progress) {
+        this.session = new Session(loop, network);
+        this.surveys = new Census.Taker(session, seeds);
+        this.itemsPerPass = itemsPerPass;
+        this.progress = progress;
+        this.report = new Report(session);
+    }
+
+    /** Call once, on the loop. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}. */
+    public CompletableFuture<Findings> run(boolean acceptLoss) {
+        return examine()
+                .thenCompose(state -> acceptLoss ? repair(state) : audit(state))
+                .thenApply(_ -> report.findings())
+                .whenComplete((_, _) -> session.close());
+    }
+
+    private record State(Census census, Plan plan) {}
+
+    private CompletableFuture<State> examine() {
+        return watch(new SpanSet(List.of(Span.ALL)), session.loop.nanos()).thenApply(state -> {
+            report.examined(state.census, state.plan, !held().isEmpty());
+            return state;
+        });
+    }
+
+    /** Surveys until every key has had a leader, or those that have not are lost. */
+    private CompletableFuture<State> watch(SpanSet leaderless, long beganNanos) {
+        long askedNanos = session.loop.nanos();
+        return surveys.take(new SpanSet()).thenCompose(census -> {
+            learnLeaders(census);
+            census.leaders().forEach(leader -> leaderless.remove(Wire.span(leader.getRange())));
+            if (leaderless.isEmpty()) {
+                return completedFuture(new State(census, Plan.of(census, session.map, leaderless)));
+            }
+            return askedNanos - beganNanos > census.most(Survey::getPatienceMs) * 1_000_000L
+                    ? plan(leaderless)
+                    : session.sleep(POLL_NANOS).thenCompose(_ -> watch(leaderless, beganNanos));
+        });
+    }
+
+    private CompletableFuture<State> plan(SpanSet lost) {
+        return surveys.take(lost).thenCompose(census -> {
+            if (census.cluster() == 0) {
+                throw new RecoveryException(
+                        Failure.Code.UNAVAILABLE, "no server that answers has any data of a cluster");
+            }
+            learnLeaders(census);
+            Plan plan = Plan.of(census, session.map, lost);
+            return plan.lost().spans().equals(lost.spans())
+                    ? completedFuture(new State(census, plan))
+                    : plan(plan.lost());
+        });
+    }
+
+    private void learnLeaders(Census census) {
+        for (Copy leader : census.leaders()) {
+            session.map.learn(RangeHint.newBuilder()
+                    .setRange(leader.getRange())
+                    .setLeader(leader.getNode())
+                    .setTerm(leader.getLastTerm())
+                    .build());
+        }
+    }
+
+    private CompletableFuture<Void> audit(State state) {
+        return state.plan.lost().isEmpty() && held().isEmpty()
+                ? reconciler(state).audit().thenAccept(report::audited)
+                : completedFuture(null);
+    }
+
+    private CompletableFuture<Void> repair(State state) {
+        if (state.plan.lost().isEmpty()) {
+            return audit(state)
+                    .thenCompose(_ -> enroll())
+                    .thenCompose(_ -> report.findings().needsRecovery() ? mend(state) : completedFuture(null))
+                    .thenCompose(_ -> awaitServing(session.loop.nanos()));
+        }
+        return fence(state).thenCompose(fenced -> {
+            progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
+            return new Founder(session, fenced.census)
+                    .revive(fenced.plan)
+                    .thenCompose(_ -> enroll())
+                    .thenCompose(_ -> mend(fenced))
+                    .thenCompose(_ -> awaitServing(session.loop.nanos()));
+        });
+    }
+
+    /** Gives a state that was surveyed with all of its plan's fences in place, so its copies no longer change. */
+    private CompletableFuture<State> fence(State state) {
+        Census census = state.census;
+        if (census.answers().size() == 1 && census.most(Survey::getMinReplicas) > 1) {
+            throw new RecoveryException(
+                    Failure.Code.UNAVAILABLE,
+                    "only one server answers, and a range needs two to serve. Start another, with an empty folder");
+        }
+        Set<Long> stale =
+                Sets.intersection(state.plan.givenUp(), census.answers().keySet());
+        return session.each(Sets.difference(state.plan.givenUp(), stale), node -> requireOutOfReach(node, census))
+                .thenCompose(_ -> {
+                    progress.accept("Fencing the replicas of the lost ranges");
+                    Fence.Builder fence = fenceFor(state);
+                    return session.each(census.answers().entrySet(), answer -> {
+                        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
+                                .setFence(fence.setPreviousRun(answer.getValue().getRun()));
+                        CompletableFuture<RecoveryReply> reply = session.ask(answer.getKey(), request);
+                        // One that is given up may set its folder aside before it has answered.
+                        return stale.contains(answer.getKey()) ? reply.handle((_, _) -> true) : reply;
+                    });
+                })
+                .thenCompose(_ -> awaitReturn(
+                        census.answers().values().stream()
+                                .map(answer -> answer.getSelf().getName())
+                                .toList(),
+                        session.loop.nanos()))
+                .thenCompose(_ -> plan(state.plan.lost()))
+                .thenCompose(next -> {
+                    report.examined(next.census, next.plan, false);
+                    boolean stands = next.plan.givenUp().isEmpty()
+                            && next.plan.lost().spans().equals(state.plan.lost().spans())
+                            && next.census.answers().values().stream()
+                                    .allMatch(answer -> answer.getRun() == session.run
+                                            && answer.getDisk().getVerdict() == DiskState.Verdict.CONFIRMED);
+                    return stands ? completedFuture(next) : fence(next);
+                });
+    }
+
+    private Fence.Builder fenceFor(State state) {
+        for (long node : state.plan.givenUp()) {
+            session.map.learn(requireNonNull(session.map.server(node)).toBuilder()
+                    .setState(Server.State.GONE)
+                    .setRevision(FINAL_REVISION)
+                    .build());
+        }
+        // Empty servers cannot join by themselves while the control range is down.
+        state.census
+                .answers()
+                .values()
+                .forEach(answer -> session.map.learn(
+                        answer.getSelf().toBuilder().setRevision(1).build()));
+        return Fence.newBuilder()
+                .setCluster(state.census.cluster())
+                .addAllServers(session.map.servers())
+                .addAllSpans(Lists.transform(state.plan.lost().spans(), Wire::of));
+    }
+
+    /** A server that others can reach may be serving, and it is only this process that is cut off from it. */
+    private CompletableFuture<Void> requireOutOfReach(long node, Census census) {
+        if (!census.silent().contains(requireNonNull(session.map.server(node)).getAddress())) {
+            return completedFuture(null);
+        }
+        List<Long> witnesses = census.joined().stream().limit(WITNESSES).toList();
+        return session.each(witnesses, witness -> {
+            Message.Builder ping = Message.newBuilder().setRelayTo(node).setPing(Ping.getDefaultInstance());
+            return session.call(witness, ping, Session.SECOND).thenAccept(reply -> {
+                if (reply.hasPing()) {
+                    throw new RecoveryException(
+                            Failure.Code.UNAVAILABLE,
+                            session.nameOf(node) + " answers " + session.nameOf(witness)
+                                    + " but not this machine. Run the recovery where every server can be reached");
+                }
+            });
+        });
+    }
+
+    /**
+     * A server whose disk was given up comes back empty, with its copies in a set-aside folder. One that waited for a
+     * peer which was given up gets its verdict.
+     */
+    private CompletableFuture<Void> awaitReturn(List<String> names, long beganNanos) {
+        return surveys.take(new SpanSet()).thenCompose(census -> {
+            List<String> missing = new ArrayList<>(names);
+            census.answers().values().stream()
+                    .filter(answer -> !isAboutToKnow(answer.getDisk()))
+                    .forEach(answer -> missing.remove(answer.getSelf().getName()));
+            return missing.isEmpty()
+                    ? completedFuture(null)
+                    : pause(beganNanos, "no answer, or no verdict on the disk, from " + String.join(", ", missing))
+                            .thenCompose(_ -> awaitReturn(names, beganNanos));
+        });
+    }
+
+    private boolean isAboutToKnow(DiskState disk) {
+        return disk.getVerdict() == DiskState.Verdict.WAITING
+                && disk.getAwaitedList().stream()
+                        .map(session.map::server)
+                        .allMatch(peer -> peer == null || peer.getState() == Server.State.GONE);
+    }
+
+    private CompletableFuture<RecoveryReply> enroll() {
+        return session.askLeader(
+                Key.CONTROL,
+                RecoveryRequest.newBuilder()
+                        .setEnroll(RecoveryRequest.Enroll.newBuilder().addAllServers(session.map.servers())));
+    }
+
+    private CompletableFuture<Void> mend(State state) {
+        List<Span> ground = held().spans().stream()
+                .map(Span.GROUND::intersect)
+                .filter(span -> !span.isEmpty())
+                .toList();
+        // A lease was asked for before the fence, and is timed by a clock that may be slower than this one.
+        long leaseMs = requireNonNull(session.map.route(Key.FIRST)).range().getLeaseMs();
+        CompletableFuture<Void> leasesOver =
+                session.sleep(ground.isEmpty() ? 0 : (long) (leaseMs * 1e6 * Clocks.DRIFT));
+        Reconciler reconciler = reconciler(state);
+        progress.accept("Holding writes");
+        report.audited(0);
+        return hold(ground, true)
+                .thenCompose(_ -> hold(List.of(Span.HOMES), true))
+                .thenCompose(_ -> reconciler.mend(report::mended))
+                .thenCompose(_ -> {
+                    // Only now, since a verdict rests on the mark that its home had when it was lost.
+                    long mark = Math.max(session.clock(), reconciler.highestVersion());
+                    return toEachLeader(
+                            Span.HOMES,
+                            RecoveryRequest.newBuilder()
+                                    .setMend(HomeMend.newBuilder().setMark(mark)));
+                })
+                .thenCompose(_ -> leasesOver)
+                .thenCompose(_ -> hold(ground, false))
+                .thenCompose(_ -> hold(List.of(Span.HOMES), false));
+    }
+
+    private CompletableFuture<Void> hold(List<Span> spans, boolean held) {
+        return session.each(
+                spans, span -> toEachLeader(span, RecoveryRequest.newBuilder().setHold(held)));
+    }
+
+    private CompletableFuture<Void> toEachLeader(Span span, RecoveryRequest.Builder request) {
+        return session.walk(
+                span,
+                rest -> session.askLeader(rest.start(), request.clone()).thenApply(reply -> Wire.key(reply.getNext())));
+    }
+
+    /** The keys of the ranges that this run or an earlier one has taken out of service. */
+    private SpanSet held() {
+        return new SpanSet(session.map.routes(Span.ALL).stream()
+                .filter(route -> route.range().getHeldBy() != 0)
+                .map(ClusterMap.Route::span)
+                .toList());
+    }
+
+    private Reconciler reconciler(State state) {
+        long items = Stream.concat(
+                        state.census.leaders().stream(),
+                        state.plan.revivals().stream()
+                                .flatMap(revival -> revival.copies().stream().limit(1)))
+                .mapToLong(Copy::getItems)
+                .sum();
+        // Each item is counted at its home and on the ground. Held ground has always been revived.
+        return new Reconciler(session, held(), items / 2 / itemsPerPass + 1, progress);
+    }
+
+    private CompletableFuture<Void> awaitServing(long beganNanos) {
+        Message.Builder request = Message.newBuilder()
+                .setControl(ControlRequest.newBuilder()
+                        .setStatus(StatusRequest.newBuilder().setWithoutRanges(true)));
+        return session.askLeader(
+                        Key.CONTROL,
+                        RecoveryRequest.newBuilder().setEnroll(RecoveryRequest.Enroll.getDefaultInstance()))
+                .thenCompose(control -> session.call(control.getRange().getLeader(), request, 5 * Session.SECOND))
+                .thenCompose(reply -> {
+                    ClusterStatus status = reply.getControlReply().getStatus();
+                    if (status.getCurrent() && status.getServing()) {
+                        return completedFuture(null);
+                    }
+                    String problem = status.getProblemsCount() == 0
+                            ? reply.getFailure().getMessage()
+                            : status.getProblems(0).getWhat();
+                    return pause(beganNanos, "the cluster does not serve yet: " + problem)
+                            .thenCompose(_ -> awaitServing(beganNanos));
+                });
+    }
+
+    /** Before the next attempt, unless the attempts have gone on for too long. */
+    private CompletableFuture<Void> pause(long beganNanos, String complaint) {
+        if (session.loop.nanos() - beganNanos > PATIENCE_NANOS) {
+            throw new RecoveryException(Failure.Code.UNAVAILABLE, complaint);
+        }
+        return session.sleep(POLL_NANOS);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
+import dev.meander.wire.RangeDescriptor;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Gathers one run's {@link Findings}. */
+final class Report {
+    private final Session session;
+    private final Set<String> givenUp = new TreeSet<>();
+    private final Multiset<Verdict.Harm> harms = EnumMultiset.create(Verdict.Harm.class);
+    private final ListMultimap<Verdict.Harm, ItemName> harmed = LinkedListMultimap.create();
+    private List<Findings.LostRange> lost = List.of();
+    private List<String> unreadable = List.of();
+    private boolean unfinished;
+    private long disagreements;
+
+    Report(Session session) {
+        this.session = session;
+    }
+
+    /** A later plan takes the place of an earlier one, but what that one gave up stays given up. */
+    void examined(Census census, Plan plan, boolean anyHeld) {
+        unfinished |= anyHeld;
+        plan.givenUp().forEach(node -> givenUp.add(session.nameOf(node)));
+        lost = plan.revivals().stream()
+                .map(revival -> describe(revival, census))
+                .toList();
+        unreadable = census.answers().values().stream()
+                .flatMap(survey -> survey.getUnreadableList().stream()
+                        .map(folder -> survey.getSelf().getName() + ": " + folder))
+                .toList();
+    }
+
+    void audited(long count) {
+        disagreements = count;
+    }
+
+    void mended(ItemName name, Verdict.Harm harm) {
+        disagreements++;
+        if (harms.add(harm, 1) < Findings.Items.NAMED) {
+            harmed.put(harm, name);
+        }
+    }
+
+    Findings findings() {
+        return new Findings(
+                lost,
+                List.copyOf(givenUp),
+                unreadable,
+                unfinished,
+                disagreements,
+                items(Verdict.Harm.SET_BACK),
+                items(Verdict.Harm.LOST));
+    }
+
+    private Findings.Items items(Verdict.Harm harm) {
+        return new Findings.Items(harms.count(harm), List.copyOf(harmed.get(harm)));
+    }
+
+    private Findings.LostRange describe(Plan.Revival revival, Census census) {
+        RangeDescriptor range = requireNonNullElse(revival.former(), RangeDescriptor.getDefaultInstance());
+        List<String> missing = range.getMembers().getVotersList().stream()
+                .filter(voter -> revival.copies().stream()
+                        .noneMatch(copy ->
+                                copy.getReplica() == voter && copy.getFolder().isEmpty()))
+                .map(voter -> session.nameOf(Ids.nodeOf(voter)))
+                .sorted()
+                .toList();
+        List<Findings.Remnant> copies = revival.copies().stream()
+                .map(copy -> new Findings.Remnant(
+                        requireNonNull(census.answers().get(copy.getNode()))
+                                .getSelf()
+                                .getName(),
+                        copy.getFolder(),
+                        copy.getItems(),
+                        copy.getLastIndex(),
+                        copy.getDamaged()))
+                .toList();
+        return new Findings.LostRange(
+                range.getId(), RangeKind.of(revival.span().start()), revival.span(), missing, copies);
+    }
+}

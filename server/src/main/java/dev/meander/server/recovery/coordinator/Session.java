@@ -1,0 +1,212 @@
+package dev.meander.server.recovery.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.Server;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One run's way to the servers: what it knows of them, and its calls. Futures complete on the loop. */
+final class Session {
+    static final long SECOND = 1_000_000_000L;
+
+    private static final long RETRY_NANOS = SECOND / 20;
+    /** Long enough to read or write the largest range. */
+    private static final long CALL_NANOS = 30 * SECOND;
+    /** The run gives up when no range's leader has done anything for it in this time. */
+    private static final long STUCK_NANOS = 60 * SECOND;
+
+    private static final int PARALLEL_CALLS = 8;
+
+    final Loop loop;
+    final long run;
+    /** The servers, and the ranges that serve or have been revived. */
+    final ClusterMap map = new ClusterMap(0);
+
+    private final Calls calls;
+    /** Where each node has answered, which from here may not be the address that it advertises. */
+    private final Map<Long, String> addresses = new HashMap<>();
+
+    private long clock;
+    private long progressNanos;
+
+    Session(Loop loop, Network network) {
+        this.loop = loop;
+        this.calls = new Calls(loop, network);
+        this.run = loop.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    void close() {
+        calls.close();
+    }
+
+    /** The latest reading of any server's version clock. */
+    long clock() {
+        return clock;
+    }
+
+    void answersAt(long node, String address) {
+        addresses.put(node, address);
+    }
+
+    String nameOf(long node) {
+        Server server = map.server(node);
+        return server == null ? "an unknown server" : server.getName();
+    }
+
+    /** Gives the reply, which may be a failure. */
+    CompletableFuture<Message> call(String address, Message.Builder request, long timeoutNanos) {
+        CompletableFuture<Message> reply = new CompletableFuture<>();
+        calls.call(address, request, timeoutNanos, message -> {
+            clock = Math.max(clock, message.getClock());
+            reply.complete(message);
+        });
+        return reply;
+    }
+
+    CompletableFuture<Message> call(long node, Message.Builder request, long timeoutNanos) {
+        Server server = map.server(node);
+        String address = addresses.getOrDefault(node, server == null ? "" : server.getAddress());
+        return address.isEmpty()
+                ? completedFuture(Wire.failed(Failure.Code.NOT_SENT, "no address is known")
+                        .build())
+                : call(address, request, timeoutNanos);
+    }
+
+    /** A request that only this server can serve. One that was lost on the way is sent once more. */
+    CompletableFuture<RecoveryReply> ask(long node, RecoveryRequest.Builder request) {
+        return call(node, message(request), CALL_NANOS)
+                .thenCompose(reply -> reply.getCall() != 0
+                        ? completedFuture(reply)
+                        : sleep(SECOND).thenCompose(_ -> call(node, message(request), CALL_NANOS)))
+                .thenApply(reply -> {
+                    if (reply.hasFailure()) {
+                        throw failed(node, reply.getFailure());
+                    }
+                    return reply.getRecoveryReply();
+                });
+    }
+
+    /** Asks the leader of the key's range, until it has done what is asked. */
+    CompletableFuture<RecoveryReply> askLeader(Key key, RecoveryRequest.Builder request) {
+        return askLeader(key, request.setKey(Wire.of(key)), loop.nanos(), 0);
+    }
+
+    private CompletableFuture<RecoveryReply> askLeader(
+            Key key, RecoveryRequest.Builder request, long beganNanos, int attempt) {
+        long node = candidate(key, attempt);
+        return call(node, message(request), request.hasScan() ? CALL_NANOS : 5 * SECOND)
+                .thenCompose(reply -> {
+                    if (!reply.hasFailure()) {
+                        progressNanos = loop.nanos();
+                        map.learn(reply.getRecoveryReply().getRange());
+                        return completedFuture(reply.getRecoveryReply());
+                    }
+                    Failure failure = reply.getFailure();
+                    if (isFinal(failure) || loop.nanos() - Math.max(beganNanos, progressNanos) > STUCK_NANOS) {
+                        throw failed(node, failure);
+                    }
+                    failure.getHintsList().forEach(map::learn);
+                    return sleep(RETRY_NANOS).thenCompose(_ -> askLeader(key, request, beganNanos, attempt + 1));
+                });
+    }
+
+    /** The leader last heard of, and at every other attempt one of the members, in turn. */
+    private long candidate(Key key, int attempt) {
+        RangeHint hint = requireNonNull(map.route(key), "no range is known").hint();
+        if (attempt % 2 == 0 && addresses.containsKey(hint.getLeader())) {
+            return hint.getLeader();
+        }
+        List<Long> members = Wire.replicas(hint.getRange().getMembers()).stream()
+                .map(Ids::nodeOf)
+                .toList();
+        List<Long> answering = members.stream().filter(addresses::containsKey).toList();
+        List<Long> candidates = answering.isEmpty() ? members : answering;
+        return candidates.get(attempt / 2 % candidates.size());
+    }
+
+    private static boolean isFinal(Failure failure) {
+        return switch (failure.getCode()) {
+            case INVALID, CONFLICT, UNAUTHORIZED, TOO_LARGE -> true;
+            default -> false;
+        };
+    }
+
+    /**
+     * Visits every range of the span, several at a time, even if they split or merge meanwhile. {@code visit} is given
+     * the keys that are left of one stretch, and gives the key up to which it has dealt with them.
+     */
+    CompletableFuture<Void> walk(Span span, Function<Span, CompletableFuture<Key>> visit) {
+        List<Span> stretches = map.routes(span).stream()
+                .map(route -> route.span().intersect(span))
+                .toList();
+        checkState(new SpanSet(stretches).covers(span), "some keys of %s have no range", span);
+        return each(stretches, stretch -> walkOn(stretch, visit));
+    }
+
+    private static CompletableFuture<Void> walkOn(Span rest, Function<Span, CompletableFuture<Key>> visit) {
+        return rest.isEmpty()
+                ? completedFuture(null)
+                : visit.apply(rest).thenCompose(next -> walkOn(new Span(next, rest.end()), visit));
+    }
+
+    /** Does the work for each, several at a time. */
+    <T> CompletableFuture<Void> each(Collection<T> all, Function<T, CompletableFuture<?>> work) {
+        Iterator<T> queue = List.copyOf(all).iterator();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        CompletableFuture<?>[] workers = new CompletableFuture<?>[PARALLEL_CALLS];
+        Arrays.setAll(
+                workers,
+                _ -> inTurn(queue, work).exceptionally(failure -> {
+                    result.completeExceptionally(failure);
+                    return null;
+                }));
+        var _ = CompletableFuture.allOf(workers).thenRun(() -> result.complete(null));
+        return result;
+    }
+
+    /** Does the work for each, one after another. */
+    <T> CompletableFuture<Void> inTurn(Iterator<T> queue, Function<T, CompletableFuture<?>> work) {
+        return queue.hasNext()
+                ? work.apply(queue.next()).thenComposeAsync(_ -> inTurn(queue, work), loop)
+                : completedFuture(null);
+    }
+
+    CompletableFuture<Void> sleep(long nanos) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        loop.schedule(Math.max(0, nanos), () -> over.complete(null));
+        return over;
+    }
+
+    private Message.Builder message(RecoveryRequest.Builder request) {
+        return Message.newBuilder().setRecovery(request.setRun(run));
+    }
+
+    private RecoveryException failed(long node, Failure failure) {
+        return new RecoveryException(
+                failure.getCode() == Failure.Code.UNAUTHORIZED ? failure.getCode() : Failure.Code.UNAVAILABLE,
+                "stopped at " + nameOf(node) + ": " + failure.getMessage());
+    }
+}

@@ -1,0 +1,115 @@
+package dev.meander.server.recovery.coordinator;
+
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.home.HomeRow;
+import dev.meander.wire.Change;
+import dev.meander.wire.Evidence;
+import dev.meander.wire.Place;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one item's home and the ground are made to agree. The highest version of which a copy is left wins, unless the
+ * item is known to have been deleted since. Taking any of the steps leaves the winner the same, so a run that was
+ * interrupted comes to the same verdict.
+ *
+ * @param departures remove the rows that lose; to be taken before the home is changed
+ * @param row what the home must say instead, with the cell {@link HomeRow#NOWHERE} for no item; null if it is right
+ */
+record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
+    /** What became of the last write that the home knew of. */
+    enum Harm {
+        NONE,
+        /** Only an older version is left. */
+        SET_BACK,
+        /** No copy is left. */
+        LOST
+    }
+
+    boolean changesAnything() {
+        return row != null || !departures.isEmpty();
+    }
+
+    /**
+     * @param evidence all that is said of one name
+     * @param homeMark the highest version that its home has given out
+     * @param revived the keys whose ranges may have gone back in time
+     */
+    static Verdict of(List<Evidence> evidence, long homeMark, SpanSet revived) {
+        ItemName name = ItemName.of(evidence.getFirst().getName());
+        Evidence home = newest(evidence, Evidence.Kind.HOME);
+        Evidence best = newest(evidence, Evidence.Kind.ITEM);
+        List<Evidence> items = evidence.stream()
+                .filter(each -> each.getKind() == Evidence.Kind.ITEM)
+                .toList();
+        long latest = evidence.stream().mapToLong(Evidence::getVersion).max().orElseThrow();
+        if (home != null && home.hasPending() && home.getVersion() == latest) {
+            return new Verdict(clearWayFor(home.getPending(), items), null, Harm.NONE);
+        }
+        Evidence note = newest(evidence, Evidence.Kind.DELETED);
+        long deleted = note == null ? 0 : note.getVersion();
+        boolean listed = home != null && home.getCell() != HomeRow.NOWHERE;
+        if (home != null && !listed) {
+            deleted = Math.max(deleted, home.getVersion());
+        }
+        if (!listed && best != null && revived.contains(name.groundKey(best.getCell()))) {
+            // A home knows every version up to its mark. If it has no such item, the ground has missed a delete.
+            deleted = Math.max(deleted, homeMark + 1);
+        }
+        Evidence winner = best != null && best.getVersion() >= deleted ? best : null;
+        List<Change> departures = items.stream()
+                .filter(item -> !item.equals(winner))
+                .map(item -> departure(item, winner))
+                .toList();
+        Place row = Place.newBuilder()
+                .setName(name.toWire())
+                .setCell(winner == null ? HomeRow.NOWHERE : winner.getCell())
+                .setVersion(winner == null ? latest : winner.getVersion())
+                .build();
+        if (home == null || !listed) {
+            boolean right = winner == null && (home == null || !home.hasPending());
+            return new Verdict(departures, right ? null : row, Harm.NONE);
+        }
+        boolean right = !home.hasPending() && home.getCell() == row.getCell() && home.getVersion() == row.getVersion();
+        // Where the ground has not gone back, it is the home that has missed a move or a delete.
+        boolean missing = deleted < home.getVersion()
+                && (winner == null
+                        ? revived.contains(name.groundKey(home.getCell())) || latest > home.getVersion()
+                        : winner.getVersion() < latest);
+        return new Verdict(
+                departures, right ? null : row, !missing ? Harm.NONE : winner == null ? Harm.LOST : Harm.SET_BACK);
+    }
+
+    /** The home finishes a pending change by itself, which takes care of the rows at its two keys. */
+    private static List<Change> clearWayFor(Change pending, List<Evidence> items) {
+        return items.stream()
+                .filter(item -> !(pending.hasOrigin() && item.getCell() == pending.getOrigin()))
+                .filter(item -> !(pending.getArrive()
+                        && item.getCell() == pending.getCell()
+                        && (!pending.getFresh() || item.getVersion() == pending.getVersion())))
+                .map(item -> departure(item, null))
+                .toList();
+    }
+
+    /** It leaves a note that leads to the winner, so a query that is running finds the item. */
+    private static Change departure(Evidence stray, @Nullable Evidence winner) {
+        Change.Builder step = Change.newBuilder().setName(stray.getName()).setOrigin(stray.getCell());
+        if (winner == null) {
+            return step.setVersion(stray.getVersion() + 1).setDeleted(true).build();
+        }
+        return step.setVersion(Math.max(winner.getVersion(), stray.getVersion() + 1))
+                .setCell(winner.getCell())
+                .setLat(winner.getLat())
+                .setLon(winner.getLon())
+                .build();
+    }
+
+    private static @Nullable Evidence newest(List<Evidence> evidence, Evidence.Kind kind) {
+        return evidence.stream()
+                .filter(each -> each.getKind() == kind)
+                .max(Comparator.comparingLong(Evidence::getVersion))
+                .orElse(null);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.meander.sim.cluster;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.server.recovery.coordinator.Recovery;
+import dev.meander.server.recovery.coordinator.RecoveryException;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the shipped recovery, in a process of its own. Its methods run the world, so they are not for use in an event. */
+public final class Operator {
+    private static final long PATIENCE_SECONDS = 600;
+
+    public final Computer computer;
+    private final SimCluster cluster;
+    private final World world;
+
+    /** One run, which may still be going. */
+    public final class Run {
+        private final SimLoop loop = new SimLoop(computer);
+        private final CompletableFuture<Findings> result;
+
+        private Run(boolean acceptLoss) {
+            cluster.machines.forEach(machine -> machine.mayRebuild |= acceptLoss);
+            List<String> seeds = Lists.transform(cluster.machines, machine -> machine.computer.address());
+            Recovery recovery = new Recovery(
+                    loop,
+                    cluster.network.attach(loop),
+                    List.copyOf(seeds),
+                    world.between(20, 100_000),
+                    line -> world.trace(() -> "recovery: " + line));
+            result = CompletableFuture.supplyAsync(() -> recovery.run(acceptLoss), loop)
+                    .thenCompose(run -> run);
+        }
+
+        public boolean hasEnded() {
+            return result.isDone();
+        }
+
+        /** As Ctrl-C would. */
+        public void interrupt() {
+            cluster.network.kill(loop, false);
+        }
+
+        /** @throws RecoveryException if it could not go on */
+        public Findings await() {
+            cluster.await("the recovery to end", PATIENCE_SECONDS, this::hasEnded);
+            interrupt();
+            if (result.isCompletedExceptionally()) {
+                Throwables.throwIfUnchecked(result.exceptionNow());
+            }
+            world.trace(() -> "recovery: " + result.join());
+            return result.join();
+        }
+    }
+
+    public Operator(SimCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.computer = cluster.network.add("operator" + world.events(), 0);
+    }
+
+    /** Says what a recovery would do. */
+    public Findings look() {
+        return begin(false).await();
+    }
+
+    /** Returns when the cluster serves. At least two servers must answer, if only with empty disks. */
+    public Findings recover() {
+        try {
+            Findings findings = begin(true).await();
+            world.count("recovery.ranges", findings.lost().size());
+            world.count("recovery.items-mended", findings.disagreements());
+            return findings;
+        } catch (RecoveryException e) {
+            throw new Violation("recovery", e.getMessage() + cluster.describe());
+        }
+    }
+
+    public Run begin(boolean acceptLoss) {
+        return new Run(acceptLoss);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.cluster.LeaseCheck;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Meddler;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.load.Workload;
+import dev.meander.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Two servers are lost at the same instant, amid random calls, splits, merges and moves, and the recovery is
+ * interrupted at random. Every ground range is left with a reader, which has every acknowledged write. So nothing may be
+ * lost, and the whole history must keep the promises.
+ */
+class RecoveryUnderLoadTest {
+    static LongStream seeds() {
+        long first = Long.getLong("recovery.first", 1);
+        return LongStream.range(first, first + Long.getLong("recovery.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nothingThatASurvivorHoldsIsLost(long seed) {
+        Stage stage = new Stage(
+                seed,
+                3 + (int) (seed % 4),
+                Map.of("range.max-items", "30", "snapshot.chunk-bytes", "200", "notes.retention-ms", "4000"));
+        World world = stage.world;
+        SimCluster cluster = stage.cluster;
+        cluster.addClient(options -> options);
+        Workload workload = new Workload(world, List.copyOf(cluster.clients), 60 * MILLIS, false);
+        Meddler meddler = new Meddler(
+                cluster, List.of(Meddler.Kind.values()), workload::groundKey, world.between(10 * MILLIS, SECONDS));
+        LeaseCheck leases = new LeaseCheck(cluster);
+        leases.start();
+        workload.start();
+        meddler.start();
+        world.runFor(world.between(SECONDS, 6 * SECONDS));
+
+        List<Machine> machines = new ArrayList<>(cluster.machines);
+        Collections.shuffle(machines, world.random());
+        List<Machine> victims = machines.subList(0, 2);
+        victims.forEach(victim -> victim.stop(true));
+        if (world.chance(0.5)) {
+            // What the survivors had applied since their last checkpoints is now only in their logs.
+            machines.subList(2, machines.size()).forEach(survivor -> {
+                survivor.stop(true);
+                if (world.chance(0.3)) {
+                    survivor.drive.setAside();
+                }
+                survivor.start();
+            });
+        }
+        victims.getFirst().wipe();
+        victims.getFirst().start();
+
+        Operator operator = new Operator(cluster);
+        while (world.chance(0.6)) {
+            Operator.Run run = operator.begin(true);
+            world.runFor(
+                    world.chance(0.5)
+                            ? world.between(MILLIS, 3 * SECONDS)
+                            : 6 * SECONDS + world.between(100 * MILLIS, 4 * SECONDS));
+            run.interrupt();
+        }
+        operator.recover();
+        world.runFor(2 * SECONDS);
+        victims.getLast().start();
+        world.runFor(3 * SECONDS);
+
+        workload.stop();
+        meddler.stop();
+        leases.stop();
+        assertThat(stage.finish()).containsKey("check.items-owed");
+    }
+}
