@@ -15,7 +15,7 @@ OutOfMemoryError within 11 s, and again after a restart. Four causes, each enoug
 ## What was done
 
 - Room is reserved before a load or a snapshot begins, by evicting. Logs count against the same budget.
-- A range may be evicted 200 ms after it was loaded, however busy it is. Sparing busy ranges, as before, would let a full set of them
+- A range may be evicted 20 ms after it was loaded, however busy it is. Sparing busy ranges, as before, would let a full set of them
   starve a log that waits for its rows. For the same reason, loads for the log and for homes go before loads for searches.
 - A search asks for one load at a time. If it has read anything it replies with that and `cold`, and the client asks for the rest
   by name. The tiling rule needed no change. Each round closes at least one range, so any search ends in any budget.
@@ -24,6 +24,17 @@ OutOfMemoryError within 11 s, and again after a restart. Four causes, each enoug
 
 Keeping each evicted range's list of layers would have answered the empty search without a load. It was left out: it cures one
 query and not its kind, and it is unknown after a restart.
+
+## What the seeds found
+
+One seed in twelve has `memory.mb=1`. With all 500 forced to it, three wrong guesses of mine showed, all as stalls:
+
+- A sender looked for memory after its offer was accepted, and gave up if there was none. The receiver's reservation then hung for 6 s,
+  and among six servers every transfer waited for another. Now the sender reserves first.
+- Snapshots waited in line with loads. A range larger than the budget was loaded and evicted in turn for ever, and its move never
+  found room. Snapshots now have up to half the budget without queueing, and logs count for half at most.
+- A range stayed 200 ms, so a search got through one budget's worth in 200 to 300 ms, and one with a short timeout failed.
+  Those who wait are woken by the load, so 20 ms is enough.
 
 ## Result
 

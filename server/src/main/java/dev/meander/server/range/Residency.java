@@ -25,7 +25,7 @@ final class Residency {
     private static final int MAX_READS = 2;
 
     /** A range that has just been loaded stays this long, so that those who waited for it get their turn. */
-    private static final long MIN_STAY_NANOS = 200_000_000L;
+    private static final long MIN_STAY_NANOS = 20_000_000L;
 
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
@@ -258,6 +258,7 @@ final class Residency {
             loader.install();
             used += replica.state().memoryBytes();
             staying.put(replica, services.loop().nanos());
+            services.loop().schedule(MIN_STAY_NANOS + 1, this::startReads);
             if (replica.usedNanos != 0) {
                 replica.usedNanos = services.loop().nanos();
             }
