@@ -3,7 +3,7 @@ package dev.meander.geo;
 import java.util.List;
 
 /** A piece of the globe to search. Its edge is inside. */
-public sealed interface Area permits Circle, Box {
+public sealed interface Area permits Vicinity, Box, Polygon {
     boolean contains(double lat, double lon);
 
     /** Sorted spans, no two touching, that hold the key of every position in the area. */

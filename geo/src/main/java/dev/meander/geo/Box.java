@@ -53,14 +53,7 @@ public record Box(double south, double west, double north, double east) implemen
 
     @Override
     public boolean meets(Span span) {
-        S2LatLngRect rect = rect();
-        for (Span covered : covering()) {
-            if (covered.overlaps(span)
-                    && LeafRun.of(covered.intersect(span)).anyCell(rect::mayIntersect, REFINEMENTS)) {
-                return true;
-            }
-        }
-        return false;
+        return Coverings.meets(covering(), span, rect()::mayIntersect, REFINEMENTS);
     }
 
     private S2LatLngRect rect() {

@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** All positions within a great-circle distance of a centre. Immutable. */
-public final class Circle implements Area {
+public final class Circle implements Vicinity {
     /** Up to here a chord is within a metre of its arc. */
     private static final double SERIES_METERS = 100_000;
 
@@ -49,6 +49,12 @@ public final class Circle implements Area {
         return radiusMeters;
     }
 
+    @Override
+    public Circle circle() {
+        return this;
+    }
+
+    @Override
     public Circle withRadius(double meters) {
         return meters == radiusMeters ? this : new Circle(lat, lon, meters);
     }
@@ -93,13 +99,7 @@ public final class Circle implements Area {
         if (leaves.contains(cell())) {
             return true;
         }
-        for (Span covered : covering()) {
-            if (covered.overlaps(span)
-                    && LeafRun.of(covered.intersect(span)).anyCell(cell -> minDistance(cell) <= radiusMeters, 0)) {
-                return true;
-            }
-        }
-        return false;
+        return Coverings.meets(covering(), span, cell -> minDistance(cell) <= radiusMeters, 0);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.meander.geo;
 
+import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Projections;
@@ -7,6 +8,7 @@ import com.google.common.geometry.S2Region;
 import com.google.common.geometry.S2RegionCoverer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Turns shapes into key spans. */
 final class Coverings {
@@ -32,6 +34,16 @@ final class Coverings {
             covering.add(Cells.firstLeaf(id), id.lowestOnBit());
         }
         return covering.spans();
+    }
+
+    /** Whether a cell of both the covering and the span passes the test; see {@link LeafRun#anyCell}. */
+    static boolean meets(List<Span> covering, Span span, Predicate<S2Cell> test, int refinements) {
+        for (Span covered : covering) {
+            if (covered.overlaps(span) && LeafRun.of(covered.intersect(span)).anyCell(test, refinements)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** On each face, the circle's bounding square, at the finest level where that is at most 4 by 4 cells. */

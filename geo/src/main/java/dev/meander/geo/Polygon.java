@@ -1,0 +1,227 @@
+package dev.meander.geo;
+
+import com.google.common.geometry.S1Angle;
+import com.google.common.geometry.S2Cap;
+import com.google.common.geometry.S2Cell;
+import com.google.common.geometry.S2ContainsPointQuery;
+import com.google.common.geometry.S2LatLng;
+import com.google.common.geometry.S2LatLngRect;
+import com.google.common.geometry.S2Loop;
+import com.google.common.geometry.S2Point;
+import com.google.common.geometry.S2Polygon;
+import com.google.common.geometry.S2Region;
+import com.google.common.geometry.S2ShapeIndex;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The union of one or more polygons with holes, whose edges are great circles. So the antimeridian and the poles are
+ * nothing special. Immutable.
+ */
+public final class Polygon implements Area {
+    public static final int MAX_VERTICES = 10_000;
+
+    /** A micrometre. Few positions lie exactly on an edge once they are rounded, so those this near count as on it. */
+    private static final double EDGE_RADIANS = 1e-6 / Geo.EARTH_RADIUS_METERS;
+
+    /** A cell's bounding cap is loose, so cells are split this many times before they count as met. */
+    private static final int REFINEMENTS = 4;
+
+    /** How a piece of ground lies to the polygon. */
+    public enum Relation {
+        INSIDE,
+        OUTSIDE,
+        /** An edge may pass through it. */
+        UNSURE
+    }
+
+    private final S2ShapeIndex index = new S2ShapeIndex();
+    private final EdgeTree edges;
+    private final byte[] encoded;
+    private final int vertices;
+    private final S2LatLngRect bound;
+    private final Position centre;
+
+    // A race only computes the same immutable list twice.
+    private @Nullable List<Span> covering;
+
+    /**
+     * Each part is its outer ring and then its holes. A ring may turn either way, and need not repeat its first vertex.
+     *
+     * @throws IllegalArgumentException naming the cause, if it is invalid or too large
+     */
+    public Polygon(List<List<List<Position>>> parts) {
+        vertices = vertices(parts);
+        if (parts.isEmpty() || vertices > MAX_VERTICES) {
+            throw new IllegalArgumentException(
+                    "a polygon has at least 3 and at most " + MAX_VERTICES + " vertices, not " + vertices);
+        }
+        List<EdgeTree> leaves = new ArrayList<>();
+        S2LatLngRect all = S2LatLngRect.empty();
+        S2Point sum = S2Point.ORIGIN;
+        for (int i = 0; i < parts.size(); i++) {
+            S2Polygon part = Rings.polygon(parts.get(i), parts.size() == 1 ? "the polygon" : "polygon " + (i + 1));
+            index.add(part.shape());
+            all = all.union(part.getRectBound());
+            sum = S2Point.add(sum, part.getCentroid());
+            for (S2Loop loop : part.getLoops()) {
+                for (int k = 0; k < loop.numVertices(); k++) {
+                    leaves.add(new EdgeTree(loop.vertex(k), loop.vertex(k + 1)));
+                }
+            }
+        }
+        edges = EdgeTree.of(leaves);
+        bound = all;
+        S2LatLng middle = new S2LatLng(sum);
+        centre = new Position(middle.latDegrees(), middle.lngDegrees());
+        encoded = encode(parts);
+        // Builds the index, so that threads which share it only read.
+        index.iterator();
+    }
+
+    /** Of all rings together, not counting the repeat that closes one. */
+    public static int vertices(List<List<List<Position>>> parts) {
+        return parts.stream()
+                .flatMap(List::stream)
+                .mapToInt(ring ->
+                        ring.size() - (ring.size() > 1 && ring.get(0).equals(ring.get(ring.size() - 1)) ? 1 : 0))
+                .sum();
+    }
+
+    /** The reverse of {@link #encoded}. Throws as the constructor does. */
+    public static Polygon decode(byte[] encoded) {
+        ByteBuffer bytes = ByteBuffer.wrap(encoded);
+        try {
+            if (encoded.length <= mostBytes(MAX_VERTICES)) {
+                return new Polygon(list(
+                        bytes,
+                        () -> list(
+                                bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble())))));
+            }
+        } catch (BufferUnderflowException e) {
+            throw new IllegalArgumentException("malformed polygon", e);
+        }
+        throw new IllegalArgumentException("a polygon has at most " + MAX_VERTICES + " vertices");
+    }
+
+    /** The parts as given, each list after its length. The array itself, not to be changed. */
+    public byte[] encoded() {
+        return encoded;
+    }
+
+    /** The centroid, which need not be inside. */
+    public Position centre() {
+        return centre;
+    }
+
+    @Override
+    public boolean contains(double lat, double lon) {
+        S2Point point = Geo.point(lat, lon);
+        return encloses(point) || edges.isNear(point, EDGE_RADIANS);
+    }
+
+    /** For a box in degrees that does not cross the antimeridian. */
+    public Relation relate(double south, double west, double north, double east) {
+        // The straight line in degrees from its middle to any point is no longer than at the scale of its widest
+        // parallel.
+        double widest = south < 0 && north > 0 ? 1 : Degrees.cos(Math.min(Math.abs(south), Math.abs(north)));
+        double radians = Math.toRadians(Math.hypot(north - south, widest * (east - west)) / 2);
+        return relate(Geo.point((south + north) / 2, (west + east) / 2), radians);
+    }
+
+    @Override
+    public List<Span> covering() {
+        List<Span> spans = covering;
+        if (spans == null) {
+            spans = Coverings.of(new Region());
+            covering = spans;
+        }
+        return spans;
+    }
+
+    @Override
+    public boolean meets(Span span) {
+        return Coverings.meets(covering(), span, cell -> relate(cell) != Relation.OUTSIDE, REFINEMENTS);
+    }
+
+    @Override
+    public String toString() {
+        return "a polygon of " + vertices + " vertices around " + centre.lat() + ", " + centre.lon();
+    }
+
+    private boolean encloses(S2Point point) {
+        return new S2ContainsPointQuery(index).contains(point);
+    }
+
+    private Relation relate(S2Cell cell) {
+        S2Cap cap = cell.getCapBound();
+        return relate(cap.axis(), cap.angle().radians());
+    }
+
+    /** Ground that no edge comes near is all on the side of its middle. */
+    private Relation relate(S2Point middle, double radians) {
+        if (edges.isNear(middle, radians * (1 + 1e-9) + 2 * EDGE_RADIANS)) {
+            return Relation.UNSURE;
+        }
+        return encloses(middle) ? Relation.INSIDE : Relation.OUTSIDE;
+    }
+
+    /** If all rings are closed triangles, each a part of its own. */
+    private static int mostBytes(int vertices) {
+        return Integer.BYTES + vertices / 3 * (2 * Integer.BYTES + 4 * 2 * Double.BYTES) + 64;
+    }
+
+    private byte[] encode(List<List<List<Position>>> parts) {
+        ByteBuffer bytes = ByteBuffer.allocate(mostBytes(vertices)).putInt(parts.size());
+        for (List<List<Position>> part : parts) {
+            bytes.putInt(part.size());
+            for (List<Position> ring : part) {
+                bytes.putInt(ring.size());
+                ring.forEach(vertex -> bytes.putDouble(vertex.lat()).putDouble(vertex.lon()));
+            }
+        }
+        return Arrays.copyOf(bytes.array(), bytes.position());
+    }
+
+    private static <T> List<T> list(ByteBuffer bytes, Supplier<T> element) {
+        List<T> list = new ArrayList<>();
+        for (int left = bytes.getInt(); left > 0; left--) {
+            list.add(element.get());
+        }
+        return list;
+    }
+
+    /** What S2's coverer needs. */
+    private final class Region implements S2Region {
+        @Override
+        public S2Cap getCapBound() {
+            S2Cap cap = bound.getCapBound();
+            return S2Cap.fromAxisAngle(cap.axis(), S1Angle.radians(cap.angle().radians() * 1.001 + 1e-9));
+        }
+
+        @Override
+        public S2LatLngRect getRectBound() {
+            return getCapBound().getRectBound();
+        }
+
+        @Override
+        public boolean contains(S2Cell cell) {
+            return relate(cell) == Relation.INSIDE;
+        }
+
+        @Override
+        public boolean contains(S2Point point) {
+            return encloses(point);
+        }
+
+        @Override
+        public boolean mayIntersect(S2Cell cell) {
+            return relate(cell) != Relation.OUTSIDE;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.meander.geo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PolygonTest {
+    private static final List<Position> SQUARE = ring(0, 0, 0, 10, 10, 10, 10, 0);
+
+    /** Great circles are straight on a plane that touches the globe, so counting crossings there is a second opinion. */
+    @Test
+    void agreesWithAFlatCountOfCrossingsAnywhereOnTheGlobe() {
+        SplittableRandom random = new SplittableRandom(1);
+        double[][] centres = {{90, 0}, {-90, 0}, {0, 180}, {-17, 179.99}, {35.264389682754654, 45}, {51.5, 0}};
+        for (int round = 0; round < 300; round++) {
+            double[] centre = centres[round % centres.length];
+            double size = Math.pow(10, random.nextDouble(-6, 0.3));
+            List<double[]> shell = star(random, size / 2, size, random.nextInt(8, 200));
+            List<double[]> hole = star(random, size / 20, size / 5, 8);
+            List<Position> outer = new ArrayList<>(lift(centre, shell));
+            if (random.nextBoolean()) {
+                Collections.reverse(outer);
+            }
+            Polygon polygon = Polygon.decode(of(outer, lift(centre, hole)).encoded());
+            SpanSet covering = new SpanSet(polygon.covering());
+            for (int i = 0; i < 100; i++) {
+                double[] flat = {random.nextDouble(-size, size), random.nextDouble(-size, size)};
+                Position at = lift(centre, List.of(flat)).get(0);
+                boolean inside = isOdd(shell, flat) && !isOdd(hole, flat);
+                assertThat(polygon.contains(at.lat(), at.lon())).isEqualTo(inside);
+                Key key = new Key(Geo.cell(at.lat(), at.lon()), 0);
+                if (inside) {
+                    assertThat(covering.contains(key)).isTrue();
+                    assertThat(polygon.meets(new Span(key, new Key(key.cell(), 1))))
+                            .isTrue();
+                }
+                double reach = Math.toDegrees(size) * random.nextDouble(0.1);
+                assertThat(polygon.relate(
+                                at.lat(), at.lon(), Math.min(90, at.lat() + reach), Math.min(180, at.lon() + reach)))
+                        .isNotEqualTo(inside ? Polygon.Relation.OUTSIDE : Polygon.Relation.INSIDE);
+            }
+        }
+    }
+
+    @Test
+    void edgesAndVerticesAreInsideAndCovered() {
+        Polygon polygon = of(ring(0, 35, 0, 45, 10, 45, 10, 35), ring(2, 37, 2, 39, 4, 39, 4, 37));
+        SpanSet covering = new SpanSet(polygon.covering());
+        for (Position at : ring(0, 35, 10, 45, 0, 41.3, 3.3, 45, 7.7, 35, 3, 37, 2, 39)) {
+            assertThat(polygon.contains(at.lat(), at.lon())).as("%s", at).isTrue();
+            assertThat(covering.contains(new Key(Geo.cell(at.lat(), at.lon()), 0)))
+                    .isTrue();
+        }
+        for (Position at : ring(-1e-9, 41.3, 3.3, 45 + 1e-9, 3, 37 + 1e-9, 0, 45.001, 0, -140)) {
+            assertThat(polygon.contains(at.lat(), at.lon())).as("%s", at).isFalse();
+        }
+    }
+
+    @Test
+    void takesShapesThatWereCutForAFlatMap() {
+        Polygon cap = of(ring(-80, -180, -80, -90, -80, 0, -80, 90, -80, 180, -90, 180, -90, -180, -80, -180));
+        assertThat(cap.contains(-90, 0)).isTrue();
+        assertThat(cap.contains(-85, 180)).isTrue();
+        assertThat(cap.contains(-79, 0)).isFalse();
+        Polygon halves = new Polygon(List.of(
+                List.of(ring(0, 170, 0, 180, 10, 180, 10, 170)), List.of(ring(0, -180, 0, -170, 10, -170, 10, -180))));
+        for (double lon : new double[] {175, 180, -180, -175}) {
+            assertThat(halves.contains(5, lon)).isTrue();
+        }
+        assertThat(halves.contains(5, 0)).isFalse();
+    }
+
+    @Test
+    void groundInsideAHoleIsNotMet() {
+        Polygon polygon = of(SQUARE, ring(1, 1, 1, 9, 9, 9, 9, 1));
+        assertThat(new Circle(5, 5, 100_000).covering()).noneMatch(polygon::meets);
+    }
+
+    @Test
+    void aRefusalNamesItsCause() {
+        refused("intersects itself", ring(0, 0, 10, 10, 0, 10, 10, 0));
+        refused("fewer than 3", ring(0, 0, 1, 1, 0, 0));
+        refused("antipodes", ring(0, 0, 0, 180, 10, 90));
+        refused("latitude", ring(0, 0, 91, 1, 0, 2));
+        refused("hole 1 of the polygon is not inside", SQUARE, ring(20, 20, 20, 21, 21, 21));
+        refused("hole 1 of the polygon is not inside", SQUARE, ring(5, 5, 5, 21, 6, 21));
+        refused("cross", SQUARE, ring(1, 1, 1, 5, 5, 5, 5, 1), ring(2, 2, 2, 7, 7, 7, 7, 2));
+        refused("inside another", SQUARE, ring(1, 1, 1, 5, 5, 5, 5, 1), ring(2, 2, 2, 3, 3, 3));
+        refused("at most 10000", lift(new double[2], star(new SplittableRandom(1), 0.1, 0.1001, 10_001)));
+        byte[] whole = of(SQUARE).encoded();
+        for (int length = 0; length < whole.length; length++) {
+            byte[] cut = Arrays.copyOf(whole, length);
+            assertThatIllegalArgumentException().isThrownBy(() -> Polygon.decode(cut));
+        }
+    }
+
+    @SafeVarargs
+    private static void refused(String cause, List<Position>... rings) {
+        assertThatIllegalArgumentException().isThrownBy(() -> of(rings)).withMessageContaining(cause);
+    }
+
+    @SafeVarargs
+    @SuppressWarnings("varargs")
+    private static Polygon of(List<Position>... rings) {
+        return new Polygon(List.of(List.of(rings)));
+    }
+
+    private static List<Position> ring(double... latLons) {
+        return IntStream.range(0, latLons.length / 2)
+                .mapToObj(i -> new Position(latLons[2 * i], latLons[2 * i + 1]))
+                .toList();
+    }
+
+    private static List<double[]> star(SplittableRandom random, double least, double most, int vertices) {
+        return IntStream.range(0, vertices)
+                .mapToObj(i -> {
+                    double radius = random.nextDouble(least, most);
+                    double angle = 2 * Math.PI * i / vertices;
+                    return new double[] {radius * Math.cos(angle), radius * Math.sin(angle)};
+                })
+                .toList();
+    }
+
+    /** From east and north on the plane that touches the globe at the centre. */
+    private static List<Position> lift(double[] centre, List<double[]> flat) {
+        double lat = Math.toRadians(centre[0]);
+        return flat.stream()
+                .map(point -> {
+                    double out = Math.cos(lat) - point[1] * Math.sin(lat);
+                    double up = Math.sin(lat) + point[1] * Math.cos(lat);
+                    return new Position(
+                            Math.toDegrees(Math.atan2(up, Math.hypot(out, point[0]))),
+                            Math.IEEEremainder(centre[1] + Math.toDegrees(Math.atan2(point[0], out)), 360));
+                })
+                .toList();
+    }
+
+    private static boolean isOdd(List<double[]> ring, double[] point) {
+        boolean odd = false;
+        for (int i = 0; i < ring.size(); i++) {
+            double[] a = ring.get(i);
+            double[] b = ring.get((i + 1) % ring.size());
+            odd ^= (a[1] > point[1]) != (b[1] > point[1])
+                    && point[0] < a[0] + (b[0] - a[0]) * (point[1] - a[1]) / (b[1] - a[1]);
+        }
+        return odd;
+    }
+}
