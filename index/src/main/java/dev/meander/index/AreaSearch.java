@@ -12,12 +12,12 @@ final class AreaSearch {
     /** The work of one page, in blocks taken whole. That is 0.6 ms if every row needs the exact test. */
     private static final int MAX_WORK = 1536;
 
-    private static final int SIEVED_BLOCK_WORK = 4;
     /** However many layers share that allowance, each gets far enough to make a page worth its round trip. */
     private static final int MIN_WORK_PER_LAYER = 16;
 
     private final Area area;
     private final Sieve sieve;
+    private final Selection selection;
     private final Collection<String> layerNames;
     private final int pageBytes;
     /** Stopping a block short of a full page usually saves cutting it down afterwards. */
@@ -28,7 +28,7 @@ final class AreaSearch {
 
     private @Nullable GroundIndex firstWithRows;
     private boolean mayRepeat;
-    private int work;
+    private int scanWork;
 
     // The keys of the current part that are still wanted, and where the current layer must give up.
     private Key start = Key.FIRST;
@@ -36,8 +36,10 @@ final class AreaSearch {
     private long byteLimit;
     private int workLimit;
 
-    AreaSearch(Area area, Collection<String> layerNames, int pageBytes, Hits hits, SpanSet answered) {
+    AreaSearch(
+            Area area, Selection selection, Collection<String> layerNames, int pageBytes, Hits hits, SpanSet answered) {
         this.area = area;
+        this.selection = selection;
         this.sieve = Sieve.of(area);
         this.layerNames = layerNames;
         this.pageBytes = pageBytes;
@@ -50,7 +52,7 @@ final class AreaSearch {
     boolean run(Survey survey) {
         for (Span covered : area.covering()) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
-                if (hits.bytes() >= enoughBytes || work >= MAX_WORK || !read(part)) {
+                if (hits.bytes() >= enoughBytes || work() >= MAX_WORK || !read(part)) {
                     return false;
                 }
             }
@@ -67,10 +69,10 @@ final class AreaSearch {
         stop = part.span().end();
         long bytesBefore = hits.bytes();
         Collection<Layer> layers = part.index().layers(layerNames);
-        int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work) / Math.max(1, layers.size()));
+        int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work()) / Math.max(1, layers.size()));
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;
-            workLimit = work + workEach;
+            workLimit = work() + workEach;
             if (!descend(layer, layer.root, true, false)) {
                 hits.keepBefore(stop);
             }
@@ -106,7 +108,7 @@ final class AreaSearch {
         int to = straddles ? branch.rank(stop) : branch.size;
         long met = 0;
         for (int slot = from; slot < to; slot++) {
-            met |= inside || !sieve.misses(branch.boxes, slot) ? 1L << slot : 0;
+            met |= (inside || !sieve.misses(branch.boxes, slot)) && !selection.hasPassed(branch, slot) ? 1L << slot : 0;
         }
         long held = inside ? met : 0;
         for (long rest = met & ~held; rest != 0; rest &= rest - 1) {
@@ -114,30 +116,39 @@ final class AreaSearch {
         }
         // A block that is taken whole is not read until it is copied.
         Prefetch.children(branch, met, held, true);
+        if (selection.hasFilter()) {
+            Prefetch.attributes(branch, met);
+        }
         for (; met != 0; met &= met - 1) {
             int slot = Long.numberOfTrailingZeros(met);
             boolean childInside = (held >>> slot & 1) != 0;
             boolean childStraddles = straddles && (slot == from || slot == to - 1);
             if (branch.children[slot] instanceof Branch child) {
-                if (!descend(layer, child, childStraddles, childInside)) {
+                if (!selection.rulesOut(branch, slot) && !descend(layer, child, childStraddles, childInside)) {
                     return false;
                 }
-            } else if ((hits.bytes() >= byteLimit || work >= workLimit) && start.isBefore(branch.key(slot))) {
+            } else if ((hits.bytes() >= byteLimit || work() >= workLimit) && start.isBefore(branch.key(slot))) {
                 stop = branch.key(slot);
                 return false;
-            } else {
-                scan(layer, (Block) branch.children[slot], childStraddles, childInside);
+            } else if (!selection.rulesOut(branch, slot)) {
+                scan(layer, branch, slot, childStraddles, childInside);
             }
         }
         return true;
     }
 
-    private void scan(Layer layer, Block block, boolean straddles, boolean inside) {
-        work += inside ? 1 : SIEVED_BLOCK_WORK;
+    private int work() {
+        return scanWork + selection.work();
+    }
+
+    private void scan(Layer layer, Branch branch, int slot, boolean straddles, boolean inside) {
+        Block block = (Block) branch.children[slot];
+        scanWork += inside ? 1 : sieve.work();
         long rows = straddles ? RowSets.range(block.rank(start), block.rank(stop)) : RowSets.first(block.size);
         if (!inside && rows != 0) {
             rows = sieve.select(block, rows);
         }
+        rows = selection.select(branch, slot, rows);
         if (rows != 0) {
             hits.add(layer, block, rows);
         }

@@ -3,9 +3,11 @@ package dev.meander.index;
 import static dev.meander.index.RowSets.first;
 
 import dev.meander.geo.Key;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf of a layer's tree: up to 64 neighbours on the curve in key order, so that any set of them is one {@code long}.
@@ -16,10 +18,16 @@ final class Block extends Columns {
     /** Bounds what a write shifts. A larger row has a block to itself. */
     static final int MAX_BYTES = 16 << 10;
 
-    private static final int OBJECT_BYTES = 40;
+    /** In the units of {@link Sieve#work}: testing every row against a filter. */
+    static final int FILTER_WORK = 4;
+
+    private static final int OBJECT_BYTES = 48;
 
     /** The rows that are on exactly the position of the row before. */
     long repeats;
+
+    /** See {@link AttributeColumn}. */
+    byte @Nullable [] attributes;
 
     private final NameHash hasher;
 
@@ -42,6 +50,13 @@ final class Block extends Columns {
         return row + 1 + Long.numberOfTrailingZeros(~(repeats >>> row >>> 1));
     }
 
+    /** Of these rows, the first on each position. */
+    long firstOfEachPile(long rows) {
+        // A carry runs from each row through the repeats after it, and so flips them.
+        long followers = rows << 1 & repeats;
+        return rows & ~(followers | (((repeats + followers) ^ repeats) & repeats));
+    }
+
     boolean hasSameId(int row, Block other, int otherRow) {
         return compareId(row, other, otherRow) == 0;
     }
@@ -57,14 +72,52 @@ final class Block extends Columns {
         return id;
     }
 
+    /** Those of the candidate rows that match. */
+    long matching(Filter filter, long candidates) {
+        if (filter.isEmpty()) {
+            return candidates;
+        }
+        return attributes == null ? 0 : AttributeColumn.select(attributes, size, candidates, filter);
+    }
+
+    /** What the attributes of these rows add to their pack. */
+    int attributePackBytes(long rows) {
+        int bytes = attributes == null ? 0 : AttributeColumn.bytes(attributes, rows);
+        return bytes == 0 ? 0 : Packs.END_BYTES * Long.bitCount(rows) + bytes;
+    }
+
+    /** In the stored layout of {@link Rows}. */
+    byte[] copy(int row) {
+        int bytes = attributeBytes(row);
+        byte[] whole = copy(row, bytes);
+        if (attributes != null) {
+            System.arraycopy(
+                    attributes, AttributeColumn.start(attributes, size, row), whole, whole.length - bytes, bytes);
+        }
+        return whole;
+    }
+
+    @Override
+    boolean overwrite(int at, byte[] row) {
+        int bytes = row.length - Rows.attributesAt(row);
+        if (attributeBytes(at) != bytes || !super.overwrite(at, row)) {
+            return false;
+        }
+        if (attributes != null) {
+            System.arraycopy(row, row.length - bytes, attributes, AttributeColumn.start(attributes, size, at), bytes);
+        }
+        return true;
+    }
+
     boolean hasRoom(byte[] row) {
         int idBytes = Rows.idBytes(row, 0);
         return size < MAX_ROWS
-                && mostBytes(size + 1, bytes() + idBytes + Rows.valueBytes(row, 0)) <= MAX_BYTES
+                && mostBytes(size + 1, bytes() + row.length - Rows.HEADER_BYTES) <= MAX_BYTES
                 && allIdBytes() + idBytes <= MAX_ID_BYTES;
     }
 
     void insert(int at, long cell, byte[] row) {
+        attributes = AttributeColumn.insert(attributes, size, at, row, Rows.attributesAt(row), row.length);
         add(at, cell, row);
         repeats = (repeats & first(at)) | (repeats & ~first(at)) << 1;
         markRepeat(at);
@@ -73,6 +126,7 @@ final class Block extends Columns {
 
     byte[] remove(int at) {
         byte[] row = copy(at);
+        attributes = AttributeColumn.remove(attributes, size, at);
         drop(at);
         repeats = (repeats & first(at)) | ((repeats >>> 1) & ~first(at));
         markRepeat(at);
@@ -84,6 +138,7 @@ final class Block extends Columns {
         Block rest = new Block(hasher);
         if (from < size) {
             rest.takeRows(this, from);
+            attributes = AttributeColumn.join(attributes, size, from, null, 0, 0);
             truncate(from);
             repeats &= first(from);
         }
@@ -123,13 +178,33 @@ final class Block extends Columns {
     }
 
     @Override
+    void summarize() {
+        summary = attributes == null
+                ? null
+                : Summaries.with(
+                        null,
+                        attributes,
+                        AttributeColumn.start(attributes, size, 0),
+                        AttributeColumn.start(attributes, size, size));
+    }
+
+    @Override
+    long bytes() {
+        return super.bytes() + AttributeColumn.offset(attributes, size);
+    }
+
+    @Override
     long count() {
         return size;
     }
 
     @Override
     long memoryBytes() {
-        return OBJECT_BYTES + ARRAY_HEADER_BYTES + (long) data.length;
+        return OBJECT_BYTES
+                + ARRAY_HEADER_BYTES
+                + (long) data.length
+                + (attributes == null ? 0 : ARRAY_HEADER_BYTES + attributes.length)
+                + Summaries.memoryBytes(summary);
     }
 
     @Override
@@ -147,8 +222,13 @@ final class Block extends Columns {
         return compareId(row, probe.name(), probe.idOffset(), probe.name().length);
     }
 
+    private int attributeBytes(int row) {
+        return AttributeColumn.offset(attributes, row + 1) - AttributeColumn.offset(attributes, row);
+    }
+
     private void takeRows(Block other, int from) {
         int seam = size;
+        attributes = AttributeColumn.join(attributes, size, size, other.attributes, other.size, from);
         append(other, from);
         repeats |= (other.repeats >>> from) << seam;
         markRepeat(seam);

@@ -57,7 +57,7 @@ final class Branch extends Node {
         if (children[slot] instanceof Block block) {
             int at = block.find(probe);
             if (at >= 0) {
-                return block.overwrite(at, row);
+                return overwrite(block, at, row);
             }
             if (!block.hasRoom(row)) {
                 putBesideFull(slot, ~at, probe, row, last, hasher);
@@ -74,6 +74,8 @@ final class Branch extends Node {
             tally(branch, 1);
             return false;
         }
+        // The row may have replaced one.
+        branch.lost();
         grew(slot, probe, row);
         cutIfOverfull(slot, lastChild);
         return true;
@@ -98,6 +100,9 @@ final class Branch extends Node {
                 yield at < 0 ? null : block.remove(at);
             }
         };
+        if (row != null) {
+            child.lost();
+        }
         tally(child, 1);
         if (row == null) {
             return null;
@@ -184,6 +189,14 @@ final class Branch extends Node {
     }
 
     @Override
+    void summarize() {
+        summary = null;
+        for (int i = 0; i < size; i++) {
+            summary = Summaries.with(summary, children[i].summary);
+        }
+    }
+
+    @Override
     long count() {
         return count;
     }
@@ -195,7 +208,11 @@ final class Branch extends Node {
 
     @Override
     long memoryBytes() {
-        return OBJECT_BYTES + 3 * ARRAY_HEADER_BYTES + (long) CHILD_BYTES * children.length + memoryBelow;
+        return OBJECT_BYTES
+                + 3 * ARRAY_HEADER_BYTES
+                + (long) CHILD_BYTES * children.length
+                + Summaries.memoryBytes(summary)
+                + memoryBelow;
     }
 
     @Override
@@ -228,6 +245,17 @@ final class Branch extends Node {
         int slot = at >= 0 ? at : Math.max(0, ~at - 1);
         Prefetch.keep((int) Boxes.south(boxes, slot) + children[slot].prefetch());
         return slot;
+    }
+
+    private boolean overwrite(Block block, int at, byte[] row) {
+        tally(block, -1);
+        boolean fits = block.overwrite(at, row);
+        if (fits) {
+            block.gained(row);
+            block.lost();
+        }
+        tally(block, 1);
+        return fits;
     }
 
     private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last, NameHash hasher) {
@@ -265,6 +293,9 @@ final class Branch extends Node {
         tally(children[slot], -1);
         tally(next, -1);
         boolean merged = children[slot].absorb(next);
+        if (merged) {
+            children[slot].summarize();
+        }
         tally(children[slot], 1);
         tally(next, 1);
         if (merged) {
@@ -294,6 +325,7 @@ final class Branch extends Node {
 
     /** Counts a child that is new, or was taken out of the totals and then changed. */
     private void adopt(int slot) {
+        children[slot].summarize();
         tally(children[slot], 1);
         copyFirstKey(slot);
         children[slot].measure(boxes, slot);
@@ -301,6 +333,7 @@ final class Branch extends Node {
 
     /** As {@link #adopt}, for a child that only gained this row. */
     private void grew(int slot, Probe probe, byte[] row) {
+        children[slot].gained(row);
         tally(children[slot], 1);
         renewFirstKey(slot, probe);
         Boxes.include(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0));

@@ -153,11 +153,12 @@ abstract sealed class Columns extends Node permits Block {
         return Prefetch.lines(data, cellsAt, tailAt(size));
     }
 
-    /** In the stored layout of {@link Rows}. */
-    byte[] copy(int row) {
-        byte[] whole = new byte[Rows.HEADER_BYTES + idBytes(row) + valueBytes(offset(row + 1) - offset(row))];
+    /** In the stored layout of {@link Rows}, with room for so many bytes of attributes. */
+    byte[] copy(int row, int attributeBytes) {
+        int valueBytes = valueBytes(offset(row + 1) - offset(row));
+        byte[] whole = new byte[Rows.HEADER_BYTES + idBytes(row) + valueBytes + attributeBytes];
         int valueAt = copyWithoutValue(row, whole, 0);
-        System.arraycopy(data, valueBytes(offset(row)), whole, valueAt, whole.length - valueAt);
+        System.arraycopy(data, valueBytes(offset(row)), whole, valueAt, valueBytes);
         return whole;
     }
 
@@ -256,7 +257,7 @@ abstract sealed class Columns extends Node permits Block {
         int valueFrom = Rows.HEADER_BYTES + Rows.idBytes(row, 0);
         Packs.putHeader(data, packingAt(), headerAt(at), row, 0);
         System.arraycopy(row, tailFrom, data, tailAt(at), valueFrom - tailFrom);
-        System.arraycopy(row, valueFrom, data, valueBytes(offset(at)), row.length - valueFrom);
+        System.arraycopy(row, valueFrom, data, valueBytes(offset(at)), Rows.valueBytes(row, 0));
     }
 
     /** Changes the packing if it cannot express the row. */

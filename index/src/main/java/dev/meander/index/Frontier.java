@@ -13,6 +13,10 @@ import java.util.Queue;
  */
 final class Frontier {
     private static final int LOOKAHEAD = 64;
+
+    /** After this much {@link Selection#work}, the search gets a chance to give up. */
+    private static final int LOOKAHEAD_WORK = 256;
+
     private static final double METERS_PER_DEGREE = Math.toRadians(Geo.EARTH_RADIUS_METERS);
     /** Covers the rounding of a difference of longitudes. */
     private static final float ROUNDING_METERS = 1e-6f;
@@ -29,6 +33,9 @@ final class Frontier {
         final int place;
         boolean prefetched;
 
+        /** In a block, those that count. */
+        long rows;
+
         Opened(Source source, Node node, boolean straddles, int place) {
             this.source = source;
             this.node = node;
@@ -40,6 +47,7 @@ final class Frontier {
     }
 
     private final Circle circle;
+    private final Selection selection;
     private final double cosLat;
     private final Tournament bounds;
     private final Queue<Pile> piles;
@@ -51,8 +59,9 @@ final class Frontier {
     private int dueAt;
     private int dueEnd;
 
-    Frontier(Circle circle, int limit, Tournament bounds, Queue<Pile> piles) {
+    Frontier(Circle circle, Selection selection, int limit, Tournament bounds, Queue<Pile> piles) {
         this.circle = circle;
+        this.selection = selection;
         this.cosLat = Degrees.cos(circle.lat());
         this.bounds = bounds;
         this.piles = piles;
@@ -86,7 +95,24 @@ final class Frontier {
         int row = place - opened.place;
         Block block = (Block) opened.node;
         double distance = circle.distanceMeters(block.lat(row), block.lon(row));
-        piles.add(new Pile(opened.source, block, row, Math.min(opened.to, block.pileEnd(row)), false, distance));
+        addPile(opened.source, block, pile(opened, block, row), false, distance);
+    }
+
+    /** The rows that count on this row's position, from it on. */
+    private static long pile(Opened opened, Block block, int row) {
+        return opened.rows & RowSets.range(row, block.pileEnd(row));
+    }
+
+    private void addPile(Source source, Node node, long entries, boolean straddles, double distance) {
+        if (distance > selection.afterMeters) {
+            piles.add(new Pile(source, node, entries, straddles, distance));
+        } else if (distance == selection.afterMeters) {
+            Source rest = selection.fromBookmark(source);
+            long left = entries & rest.entries(node);
+            if (left != 0) {
+                piles.add(new Pile(rest, node, left, true, distance));
+            }
+        }
     }
 
     private void lookAhead(int wanted, double reach) {
@@ -94,6 +120,7 @@ final class Frontier {
         dueEnd = 0;
         int pilesBefore = piles.size();
         int rows = 0;
+        int workLimit = selection.work() + LOOKAHEAD_WORK;
         do {
             float bound = bounds.leastBound();
             int place = bounds.take();
@@ -102,11 +129,14 @@ final class Frontier {
             if (opened.node instanceof Block block) {
                 duePlaces[dueEnd] = place;
                 dueBounds[dueEnd++] = bound;
-                rows += block.pileEnd(entry) - entry;
+                rows += Long.bitCount(pile(opened, block, entry));
             } else {
                 expandChild(opened, (Branch) opened.node, entry, bound);
             }
-        } while (rows < wanted && piles.size() == pilesBefore && bounds.leastBound() <= reach);
+        } while (rows < wanted
+                && piles.size() == pilesBefore
+                && selection.work() <= workLimit
+                && bounds.leastBound() <= reach);
         int sum = 0;
         for (int i = 0; i < dueEnd; i++) {
             Opened opened = openedAt(duePlaces[i]);
@@ -126,7 +156,7 @@ final class Frontier {
         boolean straddles = opened.straddles && (slot == opened.from || end == opened.to);
         if (Boxes.isPoint(boxes, slot)) {
             double distance = circle.distanceMeters(Boxes.south(boxes, slot), Boxes.west(boxes, slot));
-            piles.add(new Pile(opened.source, branch, slot, end, straddles, distance));
+            addPile(opened.source, branch, RowSets.range(slot, end), straddles, distance);
             return;
         }
         if (!opened.prefetched) {
@@ -136,9 +166,12 @@ final class Frontier {
                     branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), 0, false);
             opened.prefetched = true;
         }
+        if (selection.rulesOut(branch, slot)) {
+            return;
+        }
         switch (branch.children[slot]) {
             case Branch child -> openBranch(opened.source, child, straddles);
-            case Block block -> openBlock(opened.source, block, straddles, boxes, slot);
+            case Block block -> openBlock(opened.source, block, straddles, branch, slot);
         }
     }
 
@@ -146,7 +179,8 @@ final class Frontier {
         Opened opened = open(source, branch, straddles);
         double[] boxes = branch.boxes;
         for (int slot = opened.from; slot < opened.to; slot++) {
-            if (slot == opened.from || !Boxes.areSamePoint(boxes, slot, slot - 1)) {
+            if ((slot == opened.from || !Boxes.areSamePoint(boxes, slot, slot - 1))
+                    && !selection.hasPassed(branch, slot)) {
                 double meters = circle.minDistanceMeters(
                         Boxes.south(boxes, slot),
                         Boxes.west(boxes, slot),
@@ -159,8 +193,14 @@ final class Frontier {
     }
 
     /** Bounds each pile of rows by its chord, with the sines and cosines taken at their worst for the block's box. */
-    private void openBlock(Source source, Block block, boolean straddles, double[] boxes, int slot) {
-        Opened opened = open(source, block, straddles);
+    private void openBlock(Source source, Block block, boolean straddles, Branch parent, int slot) {
+        long rows = selection.select(parent, slot, straddles ? source.entries(block) : RowSets.first(block.size));
+        if (rows == 0) {
+            return;
+        }
+        Opened opened = open(source, block, false);
+        opened.rows = rows;
+        double[] boxes = parent.boxes;
         double south = Boxes.south(boxes, slot);
         double north = Boxes.north(boxes, slot);
         double latReach = Math.max(north - circle.lat(), circle.lat() - south);
@@ -171,8 +211,7 @@ final class Frontier {
         Packs.Field lons = block.lons();
         int headers = block.headerAt(0);
         int step = block.headerBytes();
-        long heads = (~block.repeats | 1L << opened.from) & RowSets.range(opened.from, opened.to);
-        for (; heads != 0; heads &= heads - 1) {
+        for (long heads = block.firstOfEachPile(rows); heads != 0; heads &= heads - 1) {
             int row = Long.numberOfTrailingZeros(heads);
             double y = lats.degrees(block.data, headers + step * row) - circle.lat();
             double x = Degrees.apart(lons.degrees(block.data, headers + step * row), circle.lon());

@@ -110,7 +110,7 @@ public final class GroundIndex {
         return count;
     }
 
-    /** Of ids and values. */
+    /** Of ids, values and attributes. */
     public long bytes() {
         return bytes;
     }

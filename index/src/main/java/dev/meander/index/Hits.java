@@ -20,14 +20,20 @@ final class Hits {
     long[] rows = new long[FIRST_CAPACITY];
 
     private boolean withValues;
+    private boolean withAttributes;
     private long bytes;
 
-    Hits(boolean withValues) {
+    Hits(boolean withValues, boolean withAttributes) {
+        this.withAttributes = withAttributes;
         this.withValues = withValues;
     }
 
     boolean withValues() {
         return withValues;
+    }
+
+    boolean withAttributes() {
+        return withAttributes;
     }
 
     /** The most that they take in a reply. */
@@ -63,7 +69,9 @@ final class Hits {
         return size - 1;
     }
 
-    void dropValues() {
+    /** Keeps only names and positions. */
+    void makeBare() {
+        withAttributes = false;
         withValues = false;
         bytes = 0;
         for (int i = 0; i < size; i++) {
@@ -123,7 +131,7 @@ final class Hits {
     }
 
     private int bytes(Block block, long chosen) {
-        return block.packBytes(chosen, withValues);
+        return block.packBytes(chosen, withValues) + (withAttributes ? block.attributePackBytes(chosen) : 0);
     }
 
     void choose(int hit, long chosen) {

@@ -4,6 +4,7 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.geo.Vicinity;
 import java.util.Collection;
 import java.util.PriorityQueue;
 
@@ -15,7 +16,12 @@ import java.util.PriorityQueue;
 final class NearestSearch {
     private static final double FIRST_HORIZON_METERS = 32;
 
+    /** Of {@link Selection#work}, about 2 ms. A search that needs more is left to the client, which reads in pages. */
+    private static final int MAX_WORK = 4096;
+
+    private final Vicinity area;
     private final Circle circle;
+    private final Selection selection;
     private final Collection<String> layerNames;
     private final int limit;
     private final PriorityQueue<Pile> piles = new PriorityQueue<>();
@@ -25,17 +31,27 @@ final class NearestSearch {
     /** Every part within this distance has been opened. */
     private double horizon = -1;
 
+    private boolean gaveUp;
+
     NearestSearch(
-            Circle circle, Collection<String> layerNames, int limit, Tournament scratch, Hits hits, SpanSet answered) {
-        this.circle = circle;
+            Vicinity area,
+            Selection selection,
+            Collection<String> layerNames,
+            int limit,
+            Tournament scratch,
+            Hits hits,
+            SpanSet answered) {
+        this.area = area;
+        this.circle = area.circle();
+        this.selection = selection;
         this.layerNames = layerNames;
         this.limit = limit;
-        this.frontier = new Frontier(circle, limit, scratch, piles);
+        this.frontier = new Frontier(circle, selection, limit, scratch, piles);
         this.seen = new DistinctHits(hits, limit);
         this.answered = answered;
     }
 
-    /** Returns the distance of the last row if the limit was reached, and the circle's radius if not. */
+    /** Returns the distance of the last row if the limit was reached, how far it had come if it {@link #gaveUp}, and otherwise the circle's radius. */
     double run(Survey survey) {
         openHome(survey);
         while (true) {
@@ -47,6 +63,9 @@ final class NearestSearch {
                     return horizon;
                 }
                 widen(survey);
+            } else if (selection.work() > MAX_WORK + limit) {
+                gaveUp = true;
+                return Math.min(exact, bound);
             } else if (bound <= exact) {
                 frontier.expand(limit - seen.size(), Math.min(exact, horizon));
             } else {
@@ -56,6 +75,10 @@ final class NearestSearch {
                 }
             }
         }
+    }
+
+    boolean gaveUp() {
+        return gaveUp;
     }
 
     /** Most searches end well inside the part that holds their centre, and never need a covering. */
@@ -72,8 +95,9 @@ final class NearestSearch {
     /** Steps out about as far as the rows so far suggest, since each part asked for may have to be loaded. */
     private void widen(Survey survey) {
         double step = Math.clamp(Math.sqrt(limit / (seen.size() + 1.0)), 1.5, 4);
-        horizon = Math.min(circle.radiusMeters(), Math.max(FIRST_HORIZON_METERS, step * horizon));
-        for (Span covered : circle.withRadius(horizon).covering()) {
+        double start = Math.max(0, selection.afterMeters);
+        horizon = Math.min(circle.radiusMeters(), start + Math.max(FIRST_HORIZON_METERS, step * (horizon - start)));
+        for (Span covered : area.withRadius(horizon).covering()) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
                 open(part);
             }
@@ -89,8 +113,8 @@ final class NearestSearch {
 
     private void take(Pile pile) {
         if (pile.node instanceof Branch branch) {
-            requeue(pile.open(branch));
-        } else {
+            requeue(pile.open(branch, selection));
+        } else if (selection.isAfterBookmark(pile.source.layer(), (Block) pile.node, pile.at(), pile.distance)) {
             seen.add(pile.source.layer(), (Block) pile.node, pile.at());
         }
         pile.advance();

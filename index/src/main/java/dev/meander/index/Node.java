@@ -1,12 +1,18 @@
 package dev.meander.index;
 
 import dev.meander.geo.Key;
+import dev.meander.protocol.Filter;
+import dev.meander.protocol.Rows;
+import org.jspecify.annotations.Nullable;
 
 /** A node of a layer's tree: entries in key order, which are rows in a block and children in a branch. */
 abstract sealed class Node permits Columns, Branch {
     static final int ARRAY_HEADER_BYTES = 16;
 
     int size;
+
+    /** Of the rows in and under this node; see {@link Summaries}. Its parent keeps it, so a root's may be wrong. */
+    long @Nullable [] summary;
 
     /** Of an entry's key. A child's is that of its first row. */
     abstract long cell(int entry);
@@ -17,7 +23,7 @@ abstract sealed class Node permits Columns, Branch {
     /** Rows in and under this node. */
     abstract long count();
 
-    /** Of ids and values. */
+    /** Of ids, values and attributes. */
     abstract long bytes();
 
     abstract long memoryBytes();
@@ -46,6 +52,28 @@ abstract sealed class Node permits Columns, Branch {
 
     /** The first entry that can hold a row at or after the key. */
     abstract int firstFrom(Key key);
+
+    /** Makes the summary anew. */
+    abstract void summarize();
+
+    /** False only if no row in or under this node matches. */
+    final boolean mayMatch(Filter filter) {
+        return Summaries.mayMatch(summary, filter);
+    }
+
+    /** Brings the summary up to date with a stored row that has come. */
+    final void gained(byte[] row) {
+        if (Rows.attributesAt(row) < row.length) {
+            summary = Summaries.with(summary, row, Rows.attributesAt(row), row.length);
+        }
+    }
+
+    /** Likewise for a row that has left or been replaced. */
+    final void lost() {
+        if (summary != null && Summaries.lose(summary)) {
+            summarize();
+        }
+    }
 
     final Key key(int entry) {
         return new Key(cell(entry), hash(entry));

@@ -5,26 +5,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 
 /**
- * Consecutive entries of a node whose rows are all on one position, often just one row. It stands for its first
+ * Entries of a node whose rows are all on one position, often just one row. It stands for its first
  * entry, so a pile of any size takes one place in a queue and is read only as far as it is needed.
  */
 final class Pile implements Comparable<Pile> {
     final Source source;
     final Node node;
     final double distance;
-    private final int end;
-    /** Whether the first and last entries may hold keys outside the source's span. */
+
+    /** Whether its entries may hold keys outside the source's span. */
     private final boolean straddles;
+
+    /** Those that are left, as a set of bits. */
+    private long entries;
 
     private int at;
     /** Of the first entry; negative until it is needed. */
     private long hash = -1;
 
-    Pile(Source source, Node node, int from, int end, boolean straddles, double distance) {
+    Pile(Source source, Node node, long entries, boolean straddles, double distance) {
         this.source = source;
         this.node = node;
-        this.at = from;
-        this.end = end;
+        this.entries = entries;
+        this.at = Long.numberOfTrailingZeros(entries);
         this.straddles = straddles;
         this.distance = distance;
     }
@@ -34,20 +37,25 @@ final class Pile implements Comparable<Pile> {
     }
 
     boolean isEmpty() {
-        return at >= end;
+        return entries == 0;
     }
 
     void advance() {
-        at++;
+        entries &= entries - 1;
+        at = Long.numberOfTrailingZeros(entries);
         hash = -1;
     }
 
-    /** The entries of the first child. */
-    Pile open(Branch branch) {
+    /** The entries of the first child that may count. */
+    Pile open(Branch branch, Selection selection) {
         Node child = branch.children[at];
-        int from = straddles ? child.firstFrom(source.span().start()) : 0;
-        int to = straddles ? child.rank(source.span().end()) : child.size;
-        return new Pile(source, child, from, to, straddles, distance);
+        long rest = selection.rulesOut(branch, at) ? 0 : straddles ? source.entries(child) : RowSets.first(child.size);
+        return new Pile(
+                source,
+                child,
+                child instanceof Block && rest != 0 ? selection.select(branch, at, rest) : rest,
+                straddles,
+                distance);
     }
 
     /** By distance, then key, then layer and id: the order of the answer. */

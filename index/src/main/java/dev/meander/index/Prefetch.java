@@ -65,6 +65,17 @@ final class Prefetch {
         keep(sum);
     }
 
+    /** What a filter reads of these children, whose objects have been fetched. */
+    static void attributes(Branch branch, long slots) {
+        int sum = 0;
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            sum += child.summary == null ? 0 : child.summary.length;
+            sum += child instanceof Block block && block.attributes != null ? block.attributes.length : 0;
+        }
+        keep(sum);
+    }
+
     static void keep(int sum) {
         // Any harmless effect will do. A write to a shared field would make threads contend.
         if (sum == 0x5EED_1E55) {

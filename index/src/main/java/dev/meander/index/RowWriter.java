@@ -62,9 +62,11 @@ final class RowWriter {
                 prefetch(hits, fetchedFrom, fetchedTo);
             }
             if (hits.rows[i] != 0) {
+                int pack = at;
                 at = hits.withValues()
                         ? writeWithValues(hits.blocks[i], hits.rows[i], at)
                         : writeBare(hits.blocks[i], hits.rows[i], at);
+                at = hits.withAttributes() ? writeAttributes(hits.blocks[i], hits.rows[i], pack, at) : at;
             }
         }
         return at;
@@ -107,6 +109,14 @@ final class RowWriter {
                     block.data, block.packingAt(), block.headerAt(from), block.tailAt(from), to - from, buffer, idsTo);
         }
         return Columns.valueBytes(lengths) == 0 ? idsTo : writeValues(block, rows, idsTo);
+    }
+
+    private int writeAttributes(Block block, long rows, int pack, int start) {
+        if (block.attributes == null || block.attributePackBytes(rows) == 0) {
+            return start;
+        }
+        Packs.markAttributes(buffer, pack);
+        return AttributeColumn.copy(block.attributes, block.size, rows, buffer, start);
     }
 
     /** Their lengths first. */

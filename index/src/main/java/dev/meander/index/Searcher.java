@@ -1,9 +1,9 @@
 package dev.meander.index;
 
 import dev.meander.geo.Area;
-import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
@@ -15,36 +15,42 @@ public final class Searcher {
     public static final int MAX_LIMIT = 10_000;
     public static final int DEFAULT_PAGE_BYTES = 256 << 10;
     public static final int MAX_PAGE_BYTES = 1 << 20;
-    /** A nearest search cannot stop halfway, so past this size it leaves out the values. */
+    /** A nearest search cannot stop halfway, so past this size it leaves out values and attributes. */
     public static final int MAX_NEAREST_BYTES = 8 << 20;
 
     private final Tournament tournament = new Tournament();
     private final RowWriter writer = new RowWriter();
 
     /**
-     * Fills in the reply's layers, answered, may_repeat and page_full. The rows are valid until the next search.
+     * Fills in the reply's layers, answered, may_repeat, page_full and gave_up_at_m. The rows are valid until the next search.
      *
      * @return the distance of the last row if a limit was reached, and the request's radius otherwise
-     * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes with a box
+     * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
      */
     public double search(QueryRequest request, Area area, Ground ground, QueryReply.Builder reply) {
         Collection<String> layers =
                 request.getLayersCount() > 1 ? new LinkedHashSet<>(request.getLayersList()) : request.getLayersList();
         SpanSet answered = new SpanSet();
-        double radius = area instanceof Circle circle ? circle.radiusMeters() : request.getRadiusM();
-        Hits hits = new Hits(!request.getWithoutValues());
+        double radius = area instanceof Vicinity near ? near.circle().radiusMeters() : request.getRadiusM();
+        Hits hits = new Hits(!request.getWithoutValues(), !request.getWithoutAttributes());
+        Selection selection = Selection.of(request, area);
         int limit = request.getLimit();
         if (limit == 0) {
-            AreaSearch search = new AreaSearch(area, layers, pageBytes(request), hits, answered);
+            AreaSearch search = new AreaSearch(area, selection, layers, pageBytes(request), hits, answered);
             reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
             if (hits.bytes() > pageBytes(request)) {
                 SharedKey.cut(hits, request, pageBytes(request), answered, reply);
             }
         } else {
-            Circle circle = nearestCircle(request, area);
-            radius = new NearestSearch(circle, layers, limit, tournament, hits, answered).run(new Survey(ground));
+            NearestSearch search =
+                    new NearestSearch(vicinity(request, area), selection, layers, limit, tournament, hits, answered);
+            radius = search.run(new Survey(ground));
+            if (search.gaveUp()) {
+                reply.setGaveUpAtM(radius);
+                return radius;
+            }
             if (hits.bytes() > MAX_NEAREST_BYTES) {
-                hits.dropValues();
+                hits.makeBare();
                 reply.setPageFull(true);
             }
         }
@@ -60,14 +66,14 @@ public final class Searcher {
         return asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
     }
 
-    private static Circle nearestCircle(QueryRequest request, Area area) {
+    private static Vicinity vicinity(QueryRequest request, Area area) {
         long limit = Integer.toUnsignedLong(request.getLimit());
         if (limit > MAX_LIMIT) {
             throw new IllegalArgumentException("limit must be at most " + MAX_LIMIT + ", not " + limit);
         }
-        if (area instanceof Circle circle) {
-            return circle;
+        if (area instanceof Vicinity near) {
+            return near;
         }
-        throw new IllegalArgumentException("a search in a box takes no limit");
+        throw new IllegalArgumentException("a limit needs a centre");
     }
 }

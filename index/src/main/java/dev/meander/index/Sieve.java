@@ -3,9 +3,11 @@ package dev.meander.index;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
+import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Polygon;
 
 /** Settles the clear cases of an area by cheap bounds, and leaves the rest to the area itself. */
-abstract sealed class Sieve permits CircleSieve, BoxSieve {
+abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, ClippedSieve {
     private final Area area;
 
     Sieve(Area area) {
@@ -16,6 +18,8 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve {
         return switch (area) {
             case Circle circle -> new CircleSieve(circle);
             case Box box -> new BoxSieve(box);
+            case Polygon polygon -> new PolygonSieve(polygon);
+            case ClippedCircle clipped -> new ClippedSieve(clipped);
         };
     }
 
@@ -27,6 +31,11 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve {
 
     /** Exactly those of the candidate rows that are in the area. */
     abstract long select(Block block, long candidates);
+
+    /** What {@link #select} costs, in blocks that are taken whole. */
+    int work() {
+        return 4;
+    }
 
     /** Those of the rows that are in the area, by its own test. */
     final long settle(Block block, long doubtful) {

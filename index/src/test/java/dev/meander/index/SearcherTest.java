@@ -11,11 +11,17 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
+import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
+import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.geo.Vicinity;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Bookmark;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Packs;
 import dev.meander.protocol.Wire;
@@ -27,7 +33,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +45,7 @@ class SearcherTest {
     private static final List<Span> ALL = List.of(Span.GROUND);
 
     private final Searcher searcher = new Searcher();
+    private int gaveUp;
 
     @Test
     void everySearchEqualsBruteForce() {
@@ -48,6 +58,9 @@ class SearcherTest {
                         checkPages(world, circle(world));
                         checkPages(world, box(world));
                         checkNearest(world, circle(world));
+                        Area shape = world.random.nextBoolean() ? box(world) : triangle(world);
+                        checkPages(world, world.random.nextBoolean() ? shape : new ClippedCircle(circle(world), shape));
+                        checkNearest(world, new ClippedCircle(circle(world), shape));
                     } catch (AssertionError e) {
                         throw new AssertionError("seed " + seed, e);
                     }
@@ -57,6 +70,26 @@ class SearcherTest {
                 }
             }
         }
+        assertThat(gaveUp).isLessThan(SEEDS);
+    }
+
+    @Test
+    void aFilterSkipsWhatCannotMatchAndGivesUpOnWhatItCannotSkip() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 200_000; i++) {
+            ranges.put(Item.of("l", "id" + i, 48 + i % 500 * 1e-3, 11 + Math.floor(i / 500.0) * 1e-3, 1, 0)
+                    .with(Map.of("a", i == 199_999 ? 9.0 : i % 2, "b", (double) (i % 2))));
+        }
+        Circle circle = new Circle(48, 11, 1e6);
+        QueryRequest.Builder request = QueryRequest.newBuilder().setLimit(5);
+        QueryReply.Builder skipping = QueryReply.newBuilder();
+        searcher.search(request.setWhere(Filter.ALL.and("a>5").toWire()).build(), circle, ranges.ground(ALL), skipping);
+        assertThat(items(skipping)).extracting(item -> item.name().id()).containsExactly("id199999");
+
+        QueryReply.Builder vain = QueryReply.newBuilder();
+        searcher.search(
+                request.setWhere(Filter.ALL.and("a=1").and("b=0").toWire()).build(), circle, ranges.ground(ALL), vain);
+        assertThat(vain.getGaveUpAtM()).isBetween(1000.0, 50_000.0);
     }
 
     @Test
@@ -164,19 +197,33 @@ class SearcherTest {
         assertThat(left.spans()).noneMatch(span -> area.covering().stream().anyMatch(span::overlaps));
     }
 
-    private void checkNearest(World world, Circle circle) {
+    private void checkNearest(World world, Vicinity area) {
+        Circle circle = area.circle();
         int limit = 1 + world.random.nextInt(world.random.nextInt(5) == 0 ? 3000 : 60);
-        QueryRequest request = request(world).setLimit(limit).build();
+        QueryRequest.Builder request = request(world).setLimit(limit);
         List<Span> asked = spans(world);
+        Comparator<Item> order = Comparator.comparingDouble(
+                        (Item item) -> circle.distanceMeters(item.lat(), item.lon()))
+                .thenComparing(Item::key);
+        Item after = world.random.nextBoolean() ? world.someItem() : null;
+        if (after != null) {
+            request.setAfter(new Bookmark(after.lat(), after.lon(), after.name()).toWire());
+        }
         Set<ItemName> seen = new HashSet<>();
-        List<Item> expected = matches(world, request, circle, asked)
-                .sorted(Comparator.comparingDouble((Item item) -> circle.distanceMeters(item.lat(), item.lon()))
-                        .thenComparing(Item::key))
+        List<Item> expected = matches(world, request.build(), area, asked)
+                .filter(item -> after == null || order.compare(after, item) < 0)
+                .sorted(order)
                 .filter(item -> seen.add(item.name()))
                 .limit(limit)
                 .toList();
+
         QueryReply.Builder reply = QueryReply.newBuilder();
-        double radius = searcher.search(request, circle, world.ranges.ground(asked), reply);
+        double radius = searcher.search(request.build(), area, world.ranges.ground(asked), reply);
+        if (reply.hasGaveUpAtM()) {
+            assertEquals(0, reply.getAnsweredCount() + reply.getLayersCount());
+            gaveUp++;
+            return;
+        }
         Comparator<Item> byKey = Comparator.comparing(Item::key);
         assertEquals(
                 expected.stream().sorted(byKey).toList(),
@@ -185,7 +232,7 @@ class SearcherTest {
         assertEquals(last == null ? circle.radiusMeters() : circle.distanceMeters(last.lat(), last.lon()), radius);
         SpanSet left = new SpanSet(asked);
         answered(reply, left).spans().forEach(left::remove);
-        assertThat(left.spans()).noneMatch(circle.withRadius(radius)::meets);
+        assertThat(left.spans()).noneMatch(area.withRadius(radius)::meets);
     }
 
     private static SpanSet answered(QueryReply.Builder reply, SpanSet asked) {
@@ -201,6 +248,9 @@ class SearcherTest {
                 .filter(item -> request.getLayersCount() == 0
                         || request.getLayersList().contains(item.name().layer()))
                 .filter(item -> spans.contains(item.key()) && area.contains(item.lat(), item.lon()))
+                .filter(item ->
+                        Filter.of(request.getWhere()).matches(ByteString.copyFrom(Attributes.of(item.fields(), false))))
+                .map(item -> request.getWithoutAttributes() ? item.with(Map.of()) : item)
                 .map(item -> request.getWithoutValues() ? item.withoutValue() : item);
     }
 
@@ -209,7 +259,31 @@ class SearcherTest {
         for (int i = world.random.nextInt(-1, 4); i > 0; i--) {
             request.addLayers(world.layer());
         }
-        return request;
+        Filter where = Filter.ALL;
+        for (int i = world.random.nextInt(-1, 3); i > 0; i--) {
+            List<Map.Entry<String, Object>> fields =
+                    List.copyOf(new TreeMap<>(world.someItem().fields()).entrySet());
+            Map.Entry<String, Object> field =
+                    fields.isEmpty() ? Map.entry("any", 50) : fields.get(world.random.nextInt(fields.size()));
+            where = where.and(
+                    field.getKey(),
+                    List.of("=", "!=", "<", "<=", ">", ">=").get(world.random.nextInt(6)),
+                    field.getValue());
+        }
+        return request.setWhere(where.toWire()).setWithoutAttributes(world.random.nextInt(4) == 0);
+    }
+
+    /** With items on its corners, or a box where three items make no triangle. */
+    private static Area triangle(World world) {
+        List<Position> corners = Stream.generate(world::someItem)
+                .limit(3)
+                .map(item -> new Position(item.lat(), item.lon()))
+                .toList();
+        try {
+            return new Polygon(List.of(List.of(corners)));
+        } catch (IllegalArgumentException e) {
+            return box(world);
+        }
     }
 
     /** All ground, or ground with holes that belong to other servers. */
@@ -265,6 +339,10 @@ class SearcherTest {
         boolean hasValues = Packs.valueBytes(packs, pack) > 0;
         int valuesAt = lengthsAt + (hasValues ? Packs.LENGTH_BYTES * count : 0);
         int valueAt = valuesAt;
+        int endsAt = valuesAt + Packs.valueBytes(packs, pack);
+        IntUnaryOperator attributesAt = row -> Packs.hasAttributes(packs, pack)
+                ? endsAt + Packs.END_BYTES * count + Packs.attributeOffset(packs, endsAt, row)
+                : endsAt;
         for (int row = 0; row < count; row++, header += Packs.headerBytes(packs, packing)) {
             int tailBytes = (int) Packs.idLengths(packs, packing).of(packs, header) - prefixBytes;
             ByteString id = ByteString.copyFrom(packs, packing + Packs.PACKING_BYTES, prefixBytes)
@@ -279,12 +357,13 @@ class SearcherTest {
             byte[] value = new byte[item.valueBytes()];
             Arrays.fill(value, (byte) item.version());
             assertArrayEquals(value, Arrays.copyOfRange(packs, valueAt, valueAt + value.length));
-            items.add(item);
+            items.add(item.with(
+                    Attributes.fields(packs, attributesAt.applyAsInt(row), attributesAt.applyAsInt(row + 1))));
             tailAt += tailBytes;
             valueAt += value.length;
         }
         assertEquals(lengthsAt, tailAt);
         assertEquals(valuesAt + Packs.valueBytes(packs, pack), valueAt);
-        return valueAt;
+        return attributesAt.applyAsInt(count);
     }
 }

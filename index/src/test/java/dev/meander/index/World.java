@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.meander.geo.Key;
 import dev.meander.geo.Position;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -27,6 +29,7 @@ final class World {
     private final double pileShare;
     private final int largestValue;
     private final String idPrefix;
+    private final double fieldShare;
     private long version;
 
     World(long seed) {
@@ -37,6 +40,7 @@ final class World {
         pileShare = new double[] {0, 0.3, 0.97}[random.nextInt(3)];
         largestValue = new int[] {1, 200, 200, 40_000}[random.nextInt(4)];
         idPrefix = "i".repeat(new int[] {0, 2, 2, 36, 500}[(int) (seed % 5)]);
+        fieldShare = new double[] {0, 0.02, 0.5, 1}[(int) (seed % 4)];
         venues.add(spot);
         for (int i = random.nextInt(3) * random.nextInt(20); i > 0; i--) {
             venues.add(position());
@@ -93,11 +97,28 @@ final class World {
     }
 
     private void put(String layer, String id, Position at, int valueBytes) {
-        Item item = Item.of(layer, id, at.lat(), at.lon(), ++version, valueBytes);
+        Item item =
+                Item.of(layer, id, at.lat(), at.lon(), ++version, valueBytes).with(fields(at));
         Item had = items.put(item.key(), item);
         assertEquals(had == null ? 0 : had.version(), ranges.at(item.key()).version(item.cell(), item.name()));
         ranges.put(item);
         written.add(item);
+    }
+
+    /** Some vary from item to item, and some from place to place or with time, so that whole nodes can be skipped. */
+    private Map<String, Object> fields(Position at) {
+        if (random.nextDouble() >= fieldShare) {
+            return Map.of();
+        }
+        Map<String, Object> fields = new HashMap<>();
+        fields.put("any", (double) random.nextInt(100));
+        fields.put("lat", at.lat());
+        fields.put("side", at.lon() > spot.lon() ? "east" : "west");
+        fields.put("age", version % 1000 < 900 ? (Object) (double) (version / 1000) : (Object) (version % 2 == 0));
+        if (random.nextInt(20) == 0) {
+            fields.put("rare" + random.nextInt(50), "x".repeat(random.nextInt(65)));
+        }
+        return fields;
     }
 
     private int valueBytes() {

@@ -34,15 +34,19 @@ public final class Packer {
         int tailAt = headerAt + packer.headerBytes() * rows.size();
         int lengthAt = tailAt + tailBytes;
         int valueAt = lengthAt + (valueBytes == 0 ? 0 : Packs.LENGTH_BYTES * rows.size());
-        byte[] pack = new byte[valueAt + valueBytes];
+        int attributeBytes = rows.stream()
+                .mapToInt(row -> row.length - Rows.attributesAt(row))
+                .sum();
+        int endsAt = valueAt + valueBytes;
+        byte[] pack = new byte[endsAt + (attributeBytes == 0 ? 0 : Packs.END_BYTES * rows.size() + attributeBytes)];
         Packs.putSizes(pack, 0, rows.size(), tailBytes, valueBytes);
         packer.write(pack, Packs.SIZES_BYTES);
         for (byte[] row : rows) {
             int tail = Rows.idBytes(row, 0) - packer.prefixBytes;
             int value = Rows.valueBytes(row, 0);
             Packs.putHeader(pack, Packs.SIZES_BYTES, headerAt, row, 0);
-            System.arraycopy(row, row.length - value - tail, pack, tailAt, tail);
-            System.arraycopy(row, row.length - value, pack, valueAt, value);
+            System.arraycopy(row, Rows.attributesAt(row) - value - tail, pack, tailAt, tail);
+            System.arraycopy(row, Rows.attributesAt(row) - value, pack, valueAt, value);
             if (valueBytes > 0) {
                 Packs.putLength(pack, lengthAt, value);
             }
@@ -51,7 +55,22 @@ public final class Packer {
             lengthAt += Packs.LENGTH_BYTES;
             valueAt += value;
         }
+        if (attributeBytes > 0) {
+            packAttributes(rows, pack, endsAt);
+        }
         return pack;
+    }
+
+    private static void packAttributes(List<byte[]> rows, byte[] pack, int endsAt) {
+        Packs.markAttributes(pack, 0);
+        int end = 0;
+        for (int i = 0; i < rows.size(); i++) {
+            byte[] row = rows.get(i);
+            int bytes = row.length - Rows.attributesAt(row);
+            System.arraycopy(row, row.length - bytes, pack, endsAt + Packs.END_BYTES * rows.size() + end, bytes);
+            end += bytes;
+            Packs.putAttributeEnd(pack, endsAt, i, end);
+        }
     }
 
     public void include(byte[] rows, int at) {

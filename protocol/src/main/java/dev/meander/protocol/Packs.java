@@ -9,13 +9,15 @@ import java.nio.ByteOrder;
  * is, little-endian:
  *
  * <pre>
- * sizes     8 bytes: the rows (1), all their tails (2), all their values (5)
+ * sizes     8 bytes: the rows (1), all their tails (2), all their values (4), whether it has attributes (1)
  * packing   the bases of latitude (8), longitude (8), version (8) and id length (2); the prefix's length (2);
  *           where each of those four fields ends in a header (1 each); the prefix, with which every id begins
  * headers   for each row, what its four fields add to their bases, in 0 to 8 bytes each
  * tails     for each row, the rest of its id
  * lengths   for each row, that of its value (4); absent if all values are empty
  * values
+ * ends      for each row, where its attributes end (2); absent, like the attributes, if there are none
+ * attributes
  * </pre>
  *
  * A position's field is the bits of its double, so nothing is rounded. {@link Packer} chooses a packing.
@@ -28,6 +30,7 @@ public final class Packs {
 
     public static final int MAX_HEADER_BYTES = 26;
     public static final int LENGTH_BYTES = 4;
+    public static final int END_BYTES = 2;
     public static final int SPILL_BYTES = 2 * Long.BYTES;
 
     // The fields, of which the first three are in the order of a stored row.
@@ -74,6 +77,24 @@ public final class Packs {
 
     public static int valueBytes(byte[] bytes, int pack) {
         return (int) INT.get(bytes, pack + 3);
+    }
+
+    /** After {@link #putSizes}. */
+    public static void markAttributes(byte[] bytes, int pack) {
+        bytes[pack + SIZES_BYTES - 1] = 1;
+    }
+
+    public static boolean hasAttributes(byte[] bytes, int pack) {
+        return bytes[pack + SIZES_BYTES - 1] != 0;
+    }
+
+    public static void putAttributeEnd(byte[] bytes, int ends, int row, int end) {
+        SHORT.set(bytes, ends + END_BYTES * row, (short) end);
+    }
+
+    /** The bytes that the {@link Attributes} of the rows before this one take. */
+    public static int attributeOffset(byte[] bytes, int ends, int row) {
+        return row == 0 ? 0 : Short.toUnsignedInt((short) SHORT.get(bytes, ends + END_BYTES * (row - 1)));
     }
 
     public static void putLength(byte[] bytes, int at, int valueBytes) {

@@ -6,7 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The layout of a stored item: a header, the id and the value. The header is, little-endian: latitude (8 bytes),
+ * The layout of a stored item: a header, the id, the value and any {@link Attributes}, which reach to the end of the array. The header is, little-endian: latitude (8 bytes),
  * longitude (8), version (8), lengths (4: the id's in the low 10 bits, the value's above).
  */
 public final class Rows {
@@ -20,11 +20,17 @@ public final class Rows {
     private Rows() {}
 
     public static byte[] of(ItemName name, double lat, double lon, long version, ByteString value) {
+        return of(name, lat, lon, version, value, ByteString.EMPTY);
+    }
+
+    public static byte[] of(
+            ItemName name, double lat, double lon, long version, ByteString value, ByteString attributes) {
         int idBytes = name.bytes().length - name.idOffset();
-        byte[] row = new byte[HEADER_BYTES + idBytes + value.size()];
+        byte[] row = new byte[HEADER_BYTES + idBytes + value.size() + attributes.size()];
         putHeader(row, 0, lat, lon, version, idBytes, value.size());
         System.arraycopy(name.bytes(), name.idOffset(), row, HEADER_BYTES, idBytes);
         value.copyTo(row, HEADER_BYTES + idBytes);
+        attributes.copyTo(row, row.length - attributes.size());
         return row;
     }
 
@@ -54,5 +60,10 @@ public final class Rows {
 
     public static int valueBytes(byte[] rows, int at) {
         return (int) INT.get(rows, at + LENGTHS_AT) >>> ID_BITS;
+    }
+
+    /** Where the attributes of a row that has its array to itself start. */
+    public static int attributesAt(byte[] row) {
+        return HEADER_BYTES + idBytes(row, 0) + valueBytes(row, 0);
     }
 }

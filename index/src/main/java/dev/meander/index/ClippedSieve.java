@@ -1,0 +1,35 @@
+package dev.meander.index;
+
+import dev.meander.geo.ClippedCircle;
+
+/** A sieve for what is in both a circle and a shape. */
+final class ClippedSieve extends Sieve {
+    private final Sieve circle;
+    private final Sieve shape;
+
+    ClippedSieve(ClippedCircle area) {
+        super(area);
+        circle = Sieve.of(area.circle());
+        shape = Sieve.of(area.shape());
+    }
+
+    @Override
+    boolean misses(double[] boxes, int slot) {
+        return circle.misses(boxes, slot) || shape.misses(boxes, slot);
+    }
+
+    @Override
+    boolean holds(double[] boxes, int slot) {
+        return circle.holds(boxes, slot) && shape.holds(boxes, slot);
+    }
+
+    @Override
+    long select(Block block, long candidates) {
+        return shape.select(block, circle.select(block, candidates));
+    }
+
+    @Override
+    int work() {
+        return shape.work();
+    }
+}

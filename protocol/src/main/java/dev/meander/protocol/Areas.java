@@ -1,0 +1,68 @@
+package dev.meander.protocol;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Area;
+import dev.meander.geo.Box;
+import dev.meander.geo.Circle;
+import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Polygon;
+import dev.meander.wire.QueryRequest;
+import dev.meander.wire.QueryRequestOrBuilder;
+import dev.meander.wire.WireBox;
+
+/** Between an area and the fields of a query that describe it. */
+public final class Areas {
+    /** Checking and indexing a polygon costs more than most searches, and each page of an answer sends it again. */
+    private static final Cache<ByteString, Polygon> POLYGONS = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(1 << 20)
+            .<ByteString, Polygon>weigher((bytes, polygon) -> 256 + bytes.size())
+            .build();
+
+    private Areas() {}
+
+    public static QueryRequest.Builder write(Area area, QueryRequest.Builder request) {
+        if (area instanceof Circle circle) {
+            return request.setLat(circle.lat()).setLon(circle.lon()).setRadiusM(circle.radiusMeters());
+        }
+        if (area instanceof ClippedCircle clipped) {
+            return write(clipped.circle(), write(clipped.shape(), request));
+        }
+        if (area instanceof Box box) {
+            return request.setBox(WireBox.newBuilder()
+                    .setSouth(box.south())
+                    .setWest(box.west())
+                    .setNorth(box.north())
+                    .setEast(box.east()));
+        }
+        return request.setPolygon(UnsafeByteOperations.unsafeWrap(((Polygon) area).encoded()));
+    }
+
+    /** @throws IllegalArgumentException if the request has no valid area */
+    public static Area read(QueryRequestOrBuilder request) {
+        WireBox box = request.getBox();
+        Area shape = switch (request.getShapeCase()) {
+            case BOX -> new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast());
+            case POLYGON -> polygon(request.getPolygon());
+            case SHAPE_NOT_SET -> null;
+        };
+        if (shape != null && !request.hasRadiusM()) {
+            return shape;
+        }
+        Circle circle = new Circle(request.getLat(), request.getLon(), request.getRadiusM());
+        return shape == null ? circle : new ClippedCircle(circle, shape);
+    }
+
+    private static Polygon polygon(ByteString bytes) {
+        Polygon polygon = POLYGONS.getIfPresent(bytes);
+        if (polygon == null) {
+            polygon = Polygon.decode(bytes.toByteArray());
+            // The request's own bytes would keep its whole frame.
+            POLYGONS.put(UnsafeByteOperations.unsafeWrap(polygon.encoded()), polygon);
+        }
+        return polygon;
+    }
+}

@@ -1,0 +1,320 @@
+package dev.meander.protocol;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.ByteArrayOutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an item has beside its position and value, in the one layout that is sent, stored and searched. It is a list of
+ * <em>entries</em> in the order of their names, one for each field:
+ *
+ * <pre>the name's length (1 byte) | the name | a tag (1) | what the tag calls for, little-endian</pre>
+ *
+ * An item without fields has no bytes at all. The entry with the empty name, which no field can have, is the item's
+ * <em>deadline</em>: when it expires, in milliseconds since 1970.
+ * Methods that take an offset read the entry that starts there.
+ */
+public final class Attributes {
+    public static final int MAX_FIELDS = 16;
+    public static final int MAX_NAME_BYTES = 32;
+    public static final int MAX_TEXT_BYTES = 64;
+
+    public static final byte[] NONE = {};
+
+    private static final int FALSE = 0;
+    private static final int TRUE = 1;
+
+    /** Only in a patch, where it takes the field away. */
+    private static final int REMOVED = 2;
+
+    /** A whole number in 2 bytes. */
+    private static final int SHORT = 3;
+
+    private static final int DOUBLE = 4;
+
+    /** Plus the text's length. */
+    private static final int TEXT = 32;
+
+    private static final VarHandle SHORTS =
+            MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle DOUBLES =
+            MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Attributes() {}
+
+    /**
+     * Encodes fields whose values are numbers, booleans or strings. A null removes its field in a patch, and is left out
+     * otherwise.
+     *
+     * @throws IllegalArgumentException naming what is wrong; a {@link TooLargeException} if that is a size
+     */
+    public static byte[] of(Map<String, ? extends @Nullable Object> fields, boolean patch) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        new TreeMap<String, @Nullable Object>(fields).forEach((name, value) -> {
+            byte[] entry = entry(name, value);
+            out.writeBytes(patch || value != null ? entry : NONE);
+        });
+        byte[] bytes = out.toByteArray();
+        check(bytes, patch);
+        return bytes;
+    }
+
+    /** Numbers come as {@link Double}s. */
+    public static Map<String, Object> fields(byte[] bytes, int from, int to) {
+        if (from == to) {
+            return Map.of();
+        }
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (int at = afterDeadline(bytes, from, to); at < to; at = next(bytes, at)) {
+            fields.put(name(bytes, at), value(bytes, at));
+        }
+        return Collections.unmodifiableMap(fields);
+    }
+
+    /** 0 if it has none. */
+    public static long deadline(byte[] bytes, int from, int to) {
+        return afterDeadline(bytes, from, to) == from ? 0 : (long) number(bytes, from);
+    }
+
+    /** For attributes that have none. */
+    public static ByteString withDeadline(ByteString attributes, long millis) {
+        byte[] bytes = new byte[2 + Double.BYTES + attributes.size()];
+        bytes[1] = DOUBLE;
+        DOUBLES.set(bytes, 2, (double) millis);
+        attributes.copyTo(bytes, 2 + Double.BYTES);
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    public static int countFields(byte[] bytes) {
+        int count = 0;
+        for (int at = afterDeadline(bytes, 0, bytes.length); at < bytes.length; at = next(bytes, at)) {
+            count++;
+        }
+        return count;
+    }
+
+    /** The base with the patch's entries in place of its own. The result may have too many fields. */
+    public static byte[] merge(byte[] base, byte[] patch) {
+        if (patch.length == 0) {
+            return base;
+        }
+        ByteArrayOutputStream out = new ByteArrayOutputStream(base.length + patch.length);
+        for (int old = 0, at = 0; old < base.length || at < patch.length; ) {
+            int order = old == base.length ? 1 : at == patch.length ? -1 : compareNames(base, old, patch, at);
+            if (order < 0) {
+                out.write(base, old, next(base, old) - old);
+            } else if (tag(patch, at) != REMOVED) {
+                out.write(patch, at, next(patch, at) - at);
+            }
+            old = order <= 0 ? next(base, old) : old;
+            at = order >= 0 ? next(patch, at) : at;
+        }
+        return out.toByteArray();
+    }
+
+    /**
+     * For bytes from outside, before any other method reads them.
+     *
+     * @throws IllegalArgumentException as {@link #of} does
+     */
+    public static void check(byte[] bytes, boolean patch) {
+        int kept = 0;
+        int removed = 0;
+        for (int at = 0, before = -1; at < bytes.length; before = at, at = next(bytes, at)) {
+            checkEntry(bytes, at, patch);
+            if (before >= 0 && compareNames(bytes, before, bytes, at) >= 0) {
+                throw malformed();
+            }
+            if ((tag(bytes, at) == REMOVED ? ++removed : ++kept) > MAX_FIELDS) {
+                throw new TooLargeException("an item has at most " + MAX_FIELDS + " fields");
+            }
+        }
+    }
+
+    /** Where the following entry starts. */
+    public static int next(byte[] bytes, int at) {
+        int tag = tag(bytes, at);
+        return valueAt(bytes, at) + (tag >= TEXT ? tag - TEXT : tag == SHORT ? 2 : tag == DOUBLE ? 8 : 0);
+    }
+
+    public static boolean isNumber(byte[] bytes, int at) {
+        int tag = tag(bytes, at);
+        return tag == SHORT || tag == DOUBLE;
+    }
+
+    public static double number(byte[] bytes, int at) {
+        return tag(bytes, at) == SHORT
+                ? (short) SHORTS.get(bytes, valueAt(bytes, at))
+                : (double) DOUBLES.get(bytes, valueAt(bytes, at));
+    }
+
+    public static int nameHash(byte[] bytes, int at) {
+        return hash(bytes, at, at + 1 + bytes[at]);
+    }
+
+    /** Equal for equal texts, and for equal booleans. */
+    public static int valueHash(byte[] bytes, int at) {
+        return hash(bytes, valueAt(bytes, at) - 1, next(bytes, at));
+    }
+
+    static byte[] entry(String name, @Nullable Object value) {
+        checkName(name);
+        int valueAt = name.length() + 2;
+        byte[] entry = new byte[valueAt + MAX_TEXT_BYTES];
+        entry[0] = (byte) name.length();
+        System.arraycopy(name.getBytes(US_ASCII), 0, entry, 1, name.length());
+        entry[valueAt - 1] = (byte) putValue(name, value, entry, valueAt);
+        return Arrays.copyOf(entry, next(entry, 0));
+    }
+
+    static void checkEntry(byte[] bytes, int at, boolean patch) {
+        if (at >= bytes.length
+                || bytes[at] < 0
+                || valueAt(bytes, at) > bytes.length
+                || next(bytes, at) > bytes.length) {
+            throw malformed();
+        }
+        checkName(name(bytes, at));
+        int tag = tag(bytes, at);
+        boolean sound = switch (tag) {
+            case FALSE, TRUE, SHORT -> true;
+            case REMOVED -> patch;
+            case DOUBLE -> Double.isFinite(number(bytes, at));
+            default ->
+                tag >= TEXT && tag <= TEXT + MAX_TEXT_BYTES && Utf8.isWellFormed(bytes, valueAt(bytes, at), tag - TEXT);
+        };
+        if (!sound) {
+            throw malformed();
+        }
+    }
+
+    static String name(byte[] bytes, int at) {
+        return new String(bytes, at + 1, bytes[at], US_ASCII);
+    }
+
+    static Object value(byte[] bytes, int at) {
+        int tag = tag(bytes, at);
+        if (tag >= TEXT) {
+            return new String(bytes, valueAt(bytes, at), tag - TEXT, UTF_8);
+        }
+        return isNumber(bytes, at) ? (Object) number(bytes, at) : (Object) (tag == TRUE);
+    }
+
+    static boolean haveSameName(byte[] one, int at, byte[] other, int otherAt) {
+        // Names are too short for a library call to pay.
+        for (int i = 0; i <= one[at]; i++) {
+            if (one[at + i] != other[otherAt + i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The sign of the first value less the second: texts go by their bytes, and false is before true. NaN if their types differ. */
+    static double compareValues(byte[] one, int at, byte[] other, int otherAt) {
+        if (isNumber(one, at) || isNumber(other, otherAt)) {
+            return isNumber(one, at) && isNumber(other, otherAt)
+                    ? number(one, at) - number(other, otherAt)
+                    : Double.NaN;
+        }
+        int tag = tag(one, at);
+        int otherTag = tag(other, otherAt);
+        if (tag < TEXT || otherTag < TEXT) {
+            return tag < TEXT && otherTag < TEXT ? tag - otherTag : Double.NaN;
+        }
+        return Arrays.compareUnsigned(
+                one, valueAt(one, at), next(one, at), other, valueAt(other, otherAt), next(other, otherAt));
+    }
+
+    /** Returns the tag. */
+    private static int putValue(String name, @Nullable Object value, byte[] into, int at) {
+        if (value == null) {
+            return REMOVED;
+        }
+        if (value instanceof Boolean truth) {
+            return truth ? TRUE : FALSE;
+        }
+        if (value instanceof Number given) {
+            double number = given.doubleValue();
+            if (!Double.isFinite(number)) {
+                throw new IllegalArgumentException("field " + name + " must be a finite number, not " + number);
+            }
+            if (number == (short) number) {
+                SHORTS.set(into, at, (short) number);
+                return SHORT;
+            }
+            DOUBLES.set(into, at, number);
+            return DOUBLE;
+        }
+        if (value instanceof String text) {
+            byte[] bytes = text.getBytes(UTF_8);
+            if (bytes.length > MAX_TEXT_BYTES) {
+                throw new TooLargeException("the text of field " + name + " is " + bytes.length
+                        + " bytes, over the limit of " + MAX_TEXT_BYTES + " bytes");
+            }
+            if (!new String(bytes, UTF_8).equals(text)) {
+                throw new IllegalArgumentException("the text of field " + name + " is not valid Unicode");
+            }
+            System.arraycopy(bytes, 0, into, at, bytes.length);
+            return TEXT + bytes.length;
+        }
+        throw new IllegalArgumentException("field " + name + " must be a number, true, false or a text");
+    }
+
+    private static void checkName(String name) {
+        if (name.length() > MAX_NAME_BYTES) {
+            throw new TooLargeException(
+                    "a field's name is " + name.length() + " characters, over the limit of " + MAX_NAME_BYTES);
+        }
+        boolean sound = !name.isEmpty();
+        for (int i = 0; i < name.length(); i++) {
+            char c = name.charAt(i);
+            sound &= c == '_' || (c < 128 && Character.isLetterOrDigit(c));
+        }
+        if (!sound) {
+            throw new IllegalArgumentException(
+                    "a field's name is made of ASCII letters, digits and _, and '" + name + "' is not");
+        }
+    }
+
+    private static int afterDeadline(byte[] bytes, int from, int to) {
+        return from < to && bytes[from] == 0 ? next(bytes, from) : from;
+    }
+
+    private static int compareNames(byte[] one, int at, byte[] other, int otherAt) {
+        return Arrays.compare(one, at + 1, at + 1 + one[at], other, otherAt + 1, otherAt + 1 + other[otherAt]);
+    }
+
+    private static int tag(byte[] bytes, int at) {
+        return bytes[at + 1 + bytes[at]];
+    }
+
+    private static int valueAt(byte[] bytes, int at) {
+        return at + 2 + bytes[at];
+    }
+
+    private static int hash(byte[] bytes, int from, int to) {
+        int hash = 0;
+        for (int i = from; i < to; i++) {
+            hash = (hash + bytes[i]) * 0x9E3779B1;
+        }
+        return hash;
+    }
+
+    private static IllegalArgumentException malformed() {
+        return new IllegalArgumentException("malformed fields");
+    }
+}
