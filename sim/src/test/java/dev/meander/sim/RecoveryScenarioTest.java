@@ -277,13 +277,18 @@ class RecoveryScenarioTest {
                 .filter(machine -> homes.contains(machine) == homesAreOlder)
                 .forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
         put(10, 30, SYDNEY);
-        world.runFor(SECONDS);
+        // A change that is still pending would be repeated, and not lost.
+        world.runFor(2 * SECONDS);
         cluster.machines.forEach(machine -> snapshots.putIfAbsent(machine, machine.drive.image.copy()));
         restore(snapshots);
         world.runFor(10 * SECONDS);
 
         assertThat(operator.look().needsRecovery()).isTrue();
-        operator.recover();
+        Findings findings = operator.recover();
+        assertThat(findings.gone().first())
+                .containsExactlyInAnyOrderElementsOf(homesAreOlder ? List.of() : names(20, 30));
+        assertThat(findings.setBack().first())
+                .containsExactlyInAnyOrderElementsOf(homesAreOlder ? List.of() : names(10, 20));
         finishWith(homesAreOlder ? written : before);
     }
 

@@ -73,11 +73,12 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
             return new Verdict(departures, right ? null : row, Harm.NONE);
         }
         boolean right = !home.hasPending() && home.getCell() == row.getCell() && home.getVersion() == row.getVersion();
-        // Where the ground has not gone back, it is the home that has missed a move or a delete.
-        boolean missing = deleted < home.getVersion()
-                && (winner == null
-                        ? revived.contains(name.groundKey(home.getCell())) || latest > home.getVersion()
-                        : winner.getVersion() < latest);
+        // If the home has gone back and the ground has not, it is the home that has missed a delete.
+        boolean deletedSince = deleted >= home.getVersion()
+                || (latest == home.getVersion()
+                        && revived.contains(name.homeKey())
+                        && !revived.contains(name.groundKey(home.getCell())));
+        boolean missing = winner == null ? !deletedSince : winner.getVersion() < latest;
         return new Verdict(
                 departures, right ? null : row, !missing ? Harm.NONE : winner == null ? Harm.LOST : Harm.SET_BACK);
     }
