@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.world.DiskImage;
@@ -41,6 +43,10 @@ class EmptyFolderScenarioTest {
         two.forEach(Machine::start);
         stage.world.runFor(secondsEmpty * World.SECONDS);
         assertThat(two).allMatch(machine -> machine.host().cluster() != 0);
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(new Point(0, 0), 21_000_000)))
+                        .error())
+                .hasMessageContaining("the old disk of " + two.getFirst());
 
         for (int i = 0; i < 2; i++) {
             two.get(i).stop(false);

@@ -80,7 +80,10 @@ public final class Cluster {
         for (long replica : route.range().getMembers().getVotersList()) {
             Peer peer = peers.ofReplica(replica);
             if (peer != null) {
-                replicas.add(peer.name() + (peer.isDown(loop.nanos()) ? " is not answering" : ""));
+                replicas.add(
+                        peer.isReplaced()
+                                ? "the old disk of " + peer.name()
+                                : peer.name() + (peer.isDown(loop.nanos()) ? " is not answering" : ""));
             }
         }
         String kind = RangeKind.of(route.range()).name().toLowerCase(Locale.ROOT);

@@ -80,6 +80,11 @@ public final class Peer {
         return server.getName();
     }
 
+    /** Another disk has taken its name, and most likely answers at its address. */
+    boolean isReplaced() {
+        return server.getState() == Server.State.REPLACED;
+    }
+
     public boolean isVoterOf(RangeDescriptor range) {
         Members members = range.getMembers();
         return Stream.concat(members.getVotersList().stream(), members.getOldVotersList().stream())

@@ -29,7 +29,7 @@ final class Roster {
         boolean full;
         /** Of its last report from a confirmed disk. One that waits for long is replaced like one that is down. */
         long servedNanos;
-        /** Since when its record and the verdict on its disk have been as they are. */
+        /** Of the last change to its record or to the verdict on its disk, or of its return. */
         long steadyNanos;
 
         DiskState disk = DiskState.getDefaultInstance();
@@ -185,7 +185,7 @@ final class Roster {
         for (Member member : inOrder) {
             Server.State state = member.server.getState();
             long id = member.server.getId();
-            boolean left = state == Server.State.REPLACED
+            boolean left = (state == Server.State.REPLACED && !mayGetItsNameBack(member, now))
                     || (state == Server.State.DRAINING && now - member.heardNanos > drainedNanos);
             boolean outdated = isRunning(member, now) && member.disk.getVerdict() == DiskState.Verdict.OUTDATED;
             if (now - member.steadyNanos > Timing.silence(host.map())
@@ -194,6 +194,12 @@ final class Roster {
                 return;
             }
         }
+    }
+
+    private boolean mayGetItsNameBack(Member replaced, long now) {
+        Server holder = named(replaced.server.getName());
+        Member successor = holder == null ? null : members.get(holder.getId());
+        return isRunning(replaced, now) && (successor == null || successor.heardNanos <= replaced.steadyNanos);
     }
 
     /** Those whose ends are both up, for people to read. */
@@ -234,18 +240,20 @@ final class Roster {
         if (member == null || member.server.getState() == Server.State.GONE) {
             return;
         }
+        long now = host.loop().nanos();
+        if (!isRunning(member, now)
+                || member.disk.getVerdict() != report.getDisk().getVerdict()) {
+            member.steadyNanos = now;
+        }
         member.heard = true;
-        member.heardNanos = host.loop().nanos();
+        member.heardNanos = now;
         member.work = Reporter.work(report);
         member.detoured = report.getDetouredList();
         member.relayedTo = report.getRelayedToList();
         member.full = report.getFull();
-        if (member.disk.getVerdict() != report.getDisk().getVerdict()) {
-            member.steadyNanos = member.heardNanos;
-        }
         member.disk = report.getDisk();
         if (isConfirmed(member)) {
-            member.servedNanos = member.heardNanos;
+            member.servedNanos = now;
         }
         if (hasMoved(member.server, report.getServer())) {
             propose(moved(member.server, report.getServer()));

@@ -73,7 +73,7 @@ public enum Setting {
             3000,
             100,
             600_000,
-            "How long a starting server waits for all its peers, before one per range will do");
+            "How long a starting server waits for all its peers, before fewer may vouch for its disk");
 
     public final String key;
     public final long byDefault;

@@ -1,0 +1,73 @@
+# Old disks and empty folders: who may vouch, and when a disk is given up
+
+## The problem
+
+Two losses, both reproduced on 40a14a3 and neither within reach of the seeds, which lost a disk only while every range had three
+sound replicas.
+
+- **An old copy answered without acknowledged writes.** Kill n3, copy n1's folder, write 100 items, kill n1 and n2, put the copy back,
+  start n1 and n3. After 3 s one other voter's word was enough, and n3 had nothing to say against the copy. The mistake was to read
+  "I have no proof" as "it is sound".
+- **An empty folder wrote off a sound disk.** The roster marked the old holder of a name `GONE` without looking at any range. Two servers
+  that started before their volumes were mounted lost their shared ranges, and mounting the volumes then set them aside.
+
+Of the 32 cases in `OldDiskScenarioTest` and `EmptyFolderScenarioTest`, 23 failed before the change. The other 9 hold on to what must
+keep working.
+
+## Who may vouch
+
+The argument is in the comment of the package `server.rollback`. The options:
+
+| Option | |
+|---|---|
+| Always wait for every peer | Safe, but with one server dead for a while no other could restart. |
+| A peer vouches if it has not restarted | Misses a peer that was cut off: it ran throughout and saw nothing. |
+| The peer judges by whether the link closed or fell silent | A loss of power is silent too, and two of three must serve after one. |
+| The server logs that it has lost touch with a peer | No cost when idle. But an idle disk does not change, so a copy from any time before the cut, even days, is the disk as the peer last saw it. |
+| The server logs a beat every second | Chosen. It dates both the copy and the peer's last sighting, with no clock. The copy must be from within about two seconds of the cut. |
+
+What followed from beats:
+
+- **Followers must talk.** Two followers of a range exchanged nothing, so with all ranges led by the dead server neither could vouch
+  for the other. Each beat is now told to all voters. In `sim/simulate scale 100 3000 2` an idle server went from 39 to 40 messages a second, and
+  from 28 to 29 links.
+- **A server that nobody answers stops beating.** It can promise nothing, and otherwise a server that is cut off and then restarted could
+  never be vouched for by its one live peer.
+- **The verdict is for the whole disk.** The old rule was for each range, but a peer with proof drops all of the server's batches
+  anyway, so that bought no safety. It also cannot work with beats: a disk that served some ranges would date itself forward for the rest.
+- **Only confirmed servers are sighted.** Otherwise the old copy starts, is seen by the peer that was down, starts again, and now has a witness.
+- **A majority must be current too.** The first plan counted any answer. But a whole zone can be more than half of a server's peers, and
+  a zone that was down knows nothing.
+- **Watchers.** With territories a server may have only two peers, and then one dead server is half of them. It tells up to seven.
+- The control range's replicas are no longer witnesses. They were for a copy whose peers had all changed; the ranges in the map that name the
+  server now give those peers directly.
+
+A wrong guess: that an outdated server's word should count for nothing. Then, in the very case above, n2 came back, exposed n1, and waited for
+n1's word for ever. Its word counts once it has said that it does not serve.
+
+## What cannot be fixed
+
+n3 is cut off; n1 is copied at that moment; n1 and n2 go on and stop; n1 is restored. Or: n1 and n2 lose power at that moment. n3 and the disk
+of n1 are in the same state, bit for bit, and in the second case the range must serve. So the first is missed. What can be had is that n2, when it returns
+with proof, stops before Raft overwrites it. We first meant to let n1 give up its disk then, as it used to. That leaves n2 and n3 with logs that contradict each
+other, which is how the range became unavailable for good.
+
+## A machine restored with its memory
+
+It keeps its boot id, so the old check never ran. Its count of syncs goes back, but so does that of a batch that was overtaken, and the receiver cannot
+tell which. So it drops the batch and answers with the count that it has seen, and the sender, who knows its present count, judges.
+
+## When a disk is given up
+
+| Place | Before | Now |
+|---|---|---|
+| A new disk takes a name | `GONE` after 1.5 to 6 s | `REPLACED`, which may come back and take its name again. `GONE` once no range names it. |
+| Drained and switched off | `GONE` if the leader's map did not name it | The same test as above, which also wants a recent report from every range's leader |
+| Proved outdated | Set aside at once | Waits, serving nothing, until each of its ranges has a leader and a majority without it |
+| A replica that the map shows as removed | Deleted, also on an unconfirmed disk | Deleted only on a confirmed one. Its removal was committed by the new members, so the range was whole without it. |
+| Repair | | Unchanged: it is a move, which needs the range's majority and removes the old replica last |
+
+An outdated disk cannot wait for three sound copies: on three servers the third copy can only be made where it stands.
+
+Mounting the volume hides the folder that stood in for it, which is itself a lost disk. If two stand-ins had been given replicas of one range, the remedy that
+`status` advises would cost that range its majority. So a stand-in gets no replicas while a range waits for its predecessor.
