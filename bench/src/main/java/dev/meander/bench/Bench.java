@@ -61,6 +61,12 @@ public record Bench(
         }
     }
 
+    /** How many threads generate this many operations a second. */
+    public static int lanesFor(double rate) {
+        return Math.clamp(
+                (long) Math.ceil(rate / LANE_RATE), 1, Runtime.getRuntime().availableProcessors());
+    }
+
     /** The warm-up begins at {@code start}, or at once if that is null. */
     public Run run(Workload workload, @Nullable Instant start) throws InterruptedException {
         return run(workload, start, ClusterWatch.NONE);
@@ -72,8 +78,7 @@ public record Bench(
         Scores scores = new Scores(timeout, watch, seconds);
         List<Lane> lanes = new ArrayList<>();
         List<Iterator<Operation>> operations = new ArrayList<>();
-        int cores = Runtime.getRuntime().availableProcessors();
-        int lanesEach = Math.clamp((long) Math.ceil(workload.peakRate() / LANE_RATE / clients.size()), 1, cores);
+        int lanesEach = lanesFor(workload.peakRate() / clients.size());
         while (lanes.size() < lanesEach * clients.size()) {
             MeanderClient client = clients.get(lanes.size() % clients.size());
             Futures.getUnchecked(client.async().ready());

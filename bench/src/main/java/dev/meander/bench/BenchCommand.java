@@ -3,6 +3,7 @@ package dev.meander.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.meander.bench.Ceiling.Trial;
+import dev.meander.bench.floor.FloorCommand;
 import dev.meander.bench.peers.PeersCommand;
 import dev.meander.bench.placement.PlacementCommand;
 import dev.meander.bench.report.Figures;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Option;
             MergeCommand.class,
             VerifyCommand.class,
             StreamCommand.class,
+            FloorCommand.class,
             PeersCommand.class,
             PlacementCommand.class
         })

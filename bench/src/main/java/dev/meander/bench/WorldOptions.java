@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a generated data set. */
-final class WorldOptions {
+public final class WorldOptions {
     private static final long DEFAULT_ITEMS = 1_000_000;
 
     @Option(names = "--items", paramLabel = "N", description = "How many items are generated. Default: 1000000.")
@@ -27,7 +27,7 @@ final class WorldOptions {
             description = "Check-ins, shops, bikes and lockers. Default: 70,15,10,5.")
     private @Nullable List<Integer> layerShares;
 
-    World world() {
+    public World world() {
         return new World(
                 seed,
                 items == null ? DEFAULT_ITEMS : items,

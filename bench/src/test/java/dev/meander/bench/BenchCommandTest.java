@@ -48,6 +48,17 @@ class BenchCommandTest {
     }
 
     @Test
+    void theFloorAnswersAllOfTheSameTraffic() {
+        String options = "floor --json --items 4000 --rate 500 --warmup 0 --duration 2 --dir " + dir;
+        JsonNode floor = run(0, List.of(options.split(" ")));
+
+        assertThat(floor.get("queries").asLong()).isBetween(650L, 950L);
+        assertThat(floor.get("writes").asLong()).isBetween(140L, 280L);
+        assertThat(floor.get("answer_bytes_mean").asLong()).isBetween(4000L, 40_000L);
+        assertThat(floor.get("server_cpu_us_per_op").asDouble()).isPositive();
+    }
+
+    @Test
     @Order(1) // It needs the layers to itself.
     void shardsRunTheMixAndLeaveTheDataAsItWasAndLostItemsAreNoticed() {
         String mix = "--items 4000 --rate 200 --warmup 1 --duration 2 --stadium --stadium-at 0 --stadium-ramp 1";
