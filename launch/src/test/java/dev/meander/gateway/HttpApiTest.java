@@ -199,8 +199,10 @@ class HttpApiTest {
         StringBuilder requests = new StringBuilder();
         for (int lat = 0; lat < 50; lat++) {
             String body = "{\"lat\":" + lat + ",\"lon\":0}";
-            requests.append("PUT " + path + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body)
-                    .append("GET /nowhere HTTP/1.1\r\n\r\nGET " + path + " HTTP/1.1\r\n\r\n");
+            requests.append("PUT " + path + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length()
+                            + "\r\n\r\n" + body)
+                    .append("GET /nowhere HTTP/1.1\r\nHost: localhost\r\n\r\nGET " + path
+                            + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
         }
         String replies = Http.raw(http.port(), requests.toString());
         assertThat(Pattern.compile("HTTP/1.1 (\\d+)|\"lat\":(\\d+)")
@@ -217,8 +219,8 @@ class HttpApiTest {
     void closingLetsARequestInProgressFinish() throws IOException {
         Gateway gateway = rig.gateway(Duration.ofSeconds(10), 1 << 20);
         String body = HERE.replace('\'', '"');
-        String put = "PUT " + Http.item("closing", "a") + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n"
-                + body;
+        String put = "PUT " + Http.item("closing", "a") + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body;
         try (Socket socket = Http.open(gateway.httpAddress().getPort(), put.repeat(20))) {
             InputStream in = socket.getInputStream();
             assertThat(in.read()).isEqualTo('H');

@@ -51,7 +51,9 @@ class HttpInputTest {
         put("{'lat':1,'lon':1e999}").isInvalid("longitude");
         put("{'lat':1,'lng':2}").isInvalid("unknown field 'lng'");
         put("{'lat':1,'lon':2,'id':'b'}").isInvalid("id is 'b'");
-        put("{'lat':1,'lon':2,'value':{'a':1}}").isInvalid("value must be a string");
+        put("{'lat':1,'lon':2,'value':1}").isInvalid("value must be a string");
+        put("{'lat':1,'lon':2,'value':{'a':'\\ud800'}}").isInvalid("urrogate");
+        put("{'lat':1,'lon':2,'value_base64':[]}").isInvalid("value_base64 must be a string");
         put("{'lat':1,'lon':2,'value':'\\ud800'}").isInvalid("urrogate");
         put("{'lat':1,'lon':2,'value_base64':'*'}").isInvalid("value_base64");
         put("{'lat':1,'lon':2,'value':'','value_base64':''}").isInvalid("not both");
@@ -79,7 +81,7 @@ class HttpInputTest {
         http.get(near + "&layer=%FF").isInvalid("UTF-8");
         http.get("/v1/box?south=2&west=0&north=1&east=1").isInvalid("south");
         http.get("/v1/layers/l/items/a/b").isError(404, "not_found", "%2F");
-        http.send("POST", ITEM, "{}").isInvalid("PUT, GET, DELETE");
+        http.send("POST", ITEM, "{}").isError(405, "invalid", "PUT, GET, HEAD, DELETE");
     }
 
     @Test
@@ -90,22 +92,25 @@ class HttpInputTest {
         put(" ".repeat(17 << 20)).isError(413, "too_large", "16 MiB");
         http.send("POST", "/v1/batch", "{'writes':[" + "{},".repeat(10_000) + "{}]}")
                 .isError(413, "too_large", "10000");
-        assertThat(raw("PUT " + ITEM + " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
+        assertThat(
+                        raw(
+                                "PUT " + ITEM
+                                        + " HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
                 .startsWith("HTTP/1.1 413");
         assertThat(http.metric("meander_gateway_held_bytes")).isZero();
     }
 
     @Test
     void brokenHttp() throws IOException {
-        assertThat(raw("GET /v1/layers/l/items/50% HTTP/1.1\r\n\r\n"))
+        assertThat(raw("GET /v1/layers/l/items/50% HTTP/1.1\r\nHost: localhost\r\n\r\n"))
                 .startsWith("HTTP/1.1 400")
                 .contains("%25");
-        assertThat(raw("nonsense\r\n\r\nGET /healthz HTTP/1.1\r\n\r\n"))
+        assertThat(raw("nonsense\r\n\r\nGET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
                 .startsWith("HTTP/1.1 400")
                 .doesNotContain("200 OK");
-        assertThat(raw("PUT " + ITEM + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+        assertThat(raw("PUT " + ITEM + " HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
                 .startsWith("HTTP/1.1 400");
-        assertThat(raw("HEAD /healthz HTTP/1.1\r\n\r\n"))
+        assertThat(raw("HEAD /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
                 .startsWith("HTTP/1.1 200")
                 .endsWith("\r\n\r\n");
     }

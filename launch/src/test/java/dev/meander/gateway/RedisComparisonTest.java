@@ -73,7 +73,15 @@ class RedisComparisonTest {
                 "GEOADD" + key + pick("", "", "NX ", "XX ", "ch ", "XX CH ", "CH NX ")
                         + some(() -> point(place) + " " + member());
             case 6 -> "ZREM" + key + some(this::member);
-            case 7 -> random.nextInt(15) == 0 ? "DEL" + key + "compared0 absent" : "ZCARD" + key;
+            case 7 ->
+                random.nextInt(15) == 0
+                        ? "DEL" + key + "compared0 absent"
+                        : pick(
+                                "ZCARD" + key,
+                                "TYPE" + key,
+                                "TYPE absent",
+                                "EXISTS" + key + "absent" + key,
+                                "ZSCORE" + key + member());
             case 8 -> pick("GEOPOS", "GEOHASH") + key + some(this::member);
             case 9 -> "GEODIST" + key + member() + " " + member() + pick("", " m", " KM", " ft", " mi");
             case 10, 11 -> pick("GEORADIUS", "georadius_ro") + key + point(place) + " " + size(place, 1) + options();

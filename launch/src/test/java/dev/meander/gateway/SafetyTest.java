@@ -87,7 +87,7 @@ class SafetyTest {
                 https.get(path, "Authorization", "Bearer x" + read).isError(401, "unauthorized", "token");
             }
             https.get("/v1/near", "Authorization", "Bearer " + read).isInvalid("lat");
-            https.send("PUT", ITEM, "{}", "Authorization", "Bearer " + read).isError(401, "unauthorized", "read-only");
+            https.send("PUT", ITEM, "{}", "Authorization", "Bearer " + read).isError(403, "unauthorized", "read-only");
             https.send("PUT", ITEM, "{}", "Authorization", "Bearer " + write).isInvalid("lat");
             assertThat(Http.raw(port, "GET /healthz HTTP/1.1\r\n\r\n")).doesNotContain("200");
 

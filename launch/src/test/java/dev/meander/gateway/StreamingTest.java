@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 class StreamingTest {
     private static final int ITEMS = 20_000;
     private static final String NEAR = "/v1/near?lat=50&lon=50&radius_m=1e6&layer=big";
-    private static final String REQUEST = "GET " + NEAR + " HTTP/1.1\r\n\r\n";
+    private static final String REQUEST = "GET " + NEAR + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
     private static final String HELD = "meander_gateway_held_bytes";
 
     private static Rig rig;

@@ -140,9 +140,11 @@ final class AnswerStream {
         }
         unsent = new byte[0];
         Channel channel = exchange.connection.channel;
-        exchange.stream(type, scratch.take(channel.alloc()), false);
+        exchange.stream(type, scratch.take(channel.alloc()), !exchange.wantsBody());
         begun.complete(firstPageBytes);
-        if (channel.isWritable() || !channel.isActive()) {
+        if (!exchange.wantsBody()) {
+            pages.close();
+        } else if (channel.isWritable() || !channel.isActive()) {
             exchange.worker().loop().execute(this::run);
         } else {
             exchange.onWake(this::run);

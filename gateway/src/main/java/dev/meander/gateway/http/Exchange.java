@@ -7,7 +7,6 @@ import com.google.common.base.Ascii;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Bytes;
-import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
 import dev.meander.protocol.Link.Access;
@@ -17,6 +16,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -52,7 +52,9 @@ final class Exchange {
     private @Nullable Route route;
     private @Nullable Bytes body;
     private @Nullable Runnable onWake;
+    private @Nullable Gzip gzip;
     private long heldBytes;
+    private boolean packedBody;
     private boolean keepAlive;
     private boolean requestRead;
     private boolean streaming;
@@ -88,6 +90,9 @@ final class Exchange {
                 append(content.content());
             }
             if (requestRead) {
+                if (packedBody && body != null) {
+                    Gzip.unpack(takeBody(), this::append);
+                }
                 requireNonNull(route).handler().accept(this);
             }
         } catch (RuntimeException e) {
@@ -160,13 +165,21 @@ final class Exchange {
     }
 
     FullHttpResponse response(HttpResponseStatus status, String type, ByteBuf content) {
-        int length = content.readableBytes();
+        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+        HttpHeaders fields = describe(head, type);
+        ByteBuf coded = content.readableBytes() >= Gzip.MIN_BYTES && Gzip.isAccepted(headers())
+                ? Gzip.start(fields).pack(content, true)
+                : content;
+        fields.setInt(HttpHeaderNames.CONTENT_LENGTH, coded.readableBytes());
         if (!wantsBody()) {
-            content.release();
+            coded.release();
         }
         FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, status, wantsBody() ? content : Unpooled.EMPTY_BUFFER);
-        describe(response, type).setInt(HttpHeaderNames.CONTENT_LENGTH, length);
+                HttpVersion.HTTP_1_1,
+                status,
+                wantsBody() ? coded : Unpooled.EMPTY_BUFFER,
+                fields,
+                EmptyHttpHeaders.INSTANCE);
         return response;
     }
 
@@ -193,9 +206,18 @@ final class Exchange {
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
             describe(head, type);
             HttpUtil.setTransferEncodingChunked(head, chunked);
-            connection.send(head);
+            if (Gzip.isAccepted(headers())) {
+                gzip = Gzip.start(head.headers());
+                connection.hold(Gzip.STATE_BYTES);
+                heldBytes += Gzip.STATE_BYTES;
+            }
+            connection.send(wantsBody() ? head : new HttpConnection.HeadOnly(head));
         }
-        connection.send(new DefaultHttpContent(part));
+        if (wantsBody()) {
+            connection.send(new DefaultHttpContent(gzip == null ? part : gzip.pack(part, last)));
+        } else {
+            part.release();
+        }
         if (last) {
             connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
             complete(null);
@@ -203,7 +225,8 @@ final class Exchange {
     }
 
     void fail(Throwable thrown) {
-        MeanderException error = Errors.of(thrown);
+        Refusal refusal = Refusal.of(thrown);
+        MeanderException error = refusal.error;
         if (answered) {
             return;
         }
@@ -213,12 +236,8 @@ final class Exchange {
             complete(error.code());
             return;
         }
-        FullHttpResponse response = response(statusOf(error.code()), JSON, Unpooled.wrappedBuffer(Json.error(error)));
-        switch (error.code()) {
-            case UNAUTHORIZED -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            case OVERLOADED, UNAVAILABLE -> response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
-            default -> {}
-        }
+        FullHttpResponse response = response(refusal.status, JSON, Unpooled.wrappedBuffer(Json.error(error)));
+        refusal.fields.forEach(response.headers()::set);
         send(response, error.code());
     }
 
@@ -241,10 +260,12 @@ final class Exchange {
             reserve((long) TARGET_GROWTH * request.uri().length());
         }
         target = new Target(request.uri());
+        String host = Guard.host(request, target);
         route = Route.find(request.method(), target.segments());
         boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
                 && local.getAddress().isLoopbackAddress();
-        Guard.check(request.headers(), route.access(), worker().security(), overLoopback);
+        Guard.check(request.headers(), host, route.access(), worker().security(), overLoopback);
+        packedBody = route.access() == Access.WRITE && Gzip.isUsed(request.headers());
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
             connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -280,6 +301,7 @@ final class Exchange {
             response.headers().set(HttpHeaderNames.CONNECTION, "close");
         }
         return response.headers()
+                .set(HttpHeaderNames.DATE, HttpDate.now())
                 .set(HttpHeaderNames.CONTENT_TYPE, type)
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set("x-content-type-options", "nosniff");
@@ -289,6 +311,10 @@ final class Exchange {
         answered = true;
         body = null;
         target = null;
+        if (gzip != null) {
+            gzip.discard();
+            gzip = null;
+        }
         connection.release(heldBytes);
         worker().metrics().record("http", route == null ? "unknown" : route.name(), error, startNanos);
         closeIfDue();
@@ -299,18 +325,5 @@ final class Exchange {
         if (requestRead && !keepAlive) {
             connection.closeWhenSent();
         }
-    }
-
-    private static HttpResponseStatus statusOf(ErrorCode code) {
-        return switch (code) {
-            case INVALID -> HttpResponseStatus.BAD_REQUEST;
-            case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
-            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-            case CONFLICT -> HttpResponseStatus.CONFLICT;
-            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
-            case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
-            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
-        };
     }
 }

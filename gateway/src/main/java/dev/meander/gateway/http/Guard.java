@@ -1,5 +1,6 @@
 package dev.meander.gateway.http;
 
+import com.google.common.base.CharMatcher;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Errors;
@@ -7,17 +8,41 @@ import dev.meander.net.Security;
 import dev.meander.protocol.Link.Access;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.NetUtil;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may call: by token, and by keeping other sites' pages in the operator's browser out. */
 final class Guard {
     private static final String BEARER = "Bearer ";
+    private static final CharMatcher HOST = CharMatcher.inRange('!', '~')
+            .and(CharMatcher.noneOf("\"#/<>?@\\^`{|}"))
+            .precomputed();
 
     private Guard() {}
 
+    /** The host that the request is for. Throws if a proxy in front could have taken it for another (RFC 9112, 3.2). */
+    static String host(HttpRequest request, Target target) {
+        List<String> hosts = request.headers().getAll(HttpHeaderNames.HOST);
+        if (hosts.size() > 1 || (hosts.isEmpty() && !request.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
+            throw Errors.invalid("a request needs exactly one Host header");
+        }
+        String field = hosts.isEmpty() ? "localhost" : hosts.getFirst();
+        String host = Objects.requireNonNullElse(target.authority(), field);
+        if (!HOST.matchesAllOf(field) || !HOST.matchesAllOf(host)) {
+            throw Errors.invalid("the Host must be a name or an address, and perhaps a port");
+        }
+        return host;
+    }
+
     /** {@code needed} is null for what is public. */
-    static void check(HttpHeaders headers, @Nullable Access needed, Security security, boolean overLoopback) {
+    static void check(
+            HttpHeaders headers, String host, @Nullable Access needed, Security security, boolean overLoopback) {
         if (needed == null) {
             return;
         }
@@ -25,7 +50,7 @@ final class Guard {
             // A browser never attaches a bearer token by itself, so the token is defence enough.
             checkToken(headers.get(HttpHeaderNames.AUTHORIZATION, ""), needed, security);
         } else {
-            checkSite(headers, overLoopback);
+            checkSite(headers, host, overLoopback);
         }
     }
 
@@ -38,13 +63,12 @@ final class Guard {
             throw refusal("the token is not one of this cluster's");
         }
         if (access.compareTo(needed) < 0) {
-            throw refusal("the token is read-only");
+            throw new Refusal(HttpResponseStatus.FORBIDDEN, ErrorCode.UNAUTHORIZED, "the token is read-only", Map.of());
         }
     }
 
     /** Browsers set these headers and pages cannot. Other programs send a fitting Host and neither of the rest. */
-    private static void checkSite(HttpHeaders headers, boolean overLoopback) {
-        String host = headers.get(HttpHeaderNames.HOST, "localhost");
+    private static void checkSite(HttpHeaders headers, String host, boolean overLoopback) {
         if (overLoopback && !isBeyondDns(host)) {
             throw refusal("without tokens, the gateway answers on loopback only as localhost or an IP address, not as "
                     + Errors.quote(host));

@@ -4,12 +4,14 @@ import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Worker;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,13 @@ public final class HttpConnection extends Connection {
     private long undecodedBytes;
     private long mostUndecodedBytes;
 
+    /** The answer to HEAD where GET would be streamed: it names the chunks, but not even the last one follows. */
+    static final class HeadOnly extends DefaultHttpResponse {
+        HeadOnly(HttpResponse head) {
+            super(head.protocolVersion(), head.status(), head.headers());
+        }
+    }
+
     private HttpConnection(Worker worker, Channel channel) {
         super(worker, channel);
     }
@@ -50,7 +59,12 @@ public final class HttpConnection extends Connection {
                 return super.createMessage(line);
             }
         };
-        connection.install(decoder, new HttpResponseEncoder());
+        connection.install(decoder, new HttpResponseEncoder() {
+            @Override
+            protected boolean isContentAlwaysEmpty(HttpResponse response) {
+                return response instanceof HeadOnly || super.isContentAlwaysEmpty(response);
+            }
+        });
     }
 
     /** A field of four bytes takes a hundred in memory, so a limit on their size is not enough. */

@@ -1,14 +1,14 @@
 package dev.meander.gateway.http;
 
-import static dev.meander.gateway.common.Errors.invalid;
-
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Errors;
 import dev.meander.protocol.Link.Access;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +36,18 @@ record Route(
         }
         String allowed = ALL.stream()
                 .filter(route -> route.matches(segments))
-                .map(route -> route.method.name())
+                .map(route -> route.takes(HttpMethod.HEAD) ? "GET, HEAD" : route.method.name())
                 .collect(Collectors.joining(", "));
         if (allowed.isEmpty()) {
             throw new MeanderException(
                     ErrorCode.NOT_FOUND,
                     "no such path; /openapi.json lists them, and a slash inside a layer or id is written %2F");
         }
-        throw invalid("this path takes " + allowed + ", not " + Errors.quote(method.name()));
+        throw new Refusal(
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                ErrorCode.INVALID,
+                "this path takes " + allowed + ", not " + Errors.quote(method.name()),
+                Map.of("allow", allowed));
     }
 
     private static List<Route> all() {

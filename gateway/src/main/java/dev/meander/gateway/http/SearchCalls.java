@@ -48,9 +48,6 @@ final class SearchCalls {
                 new ItemsJson.Style(wantsGeoJson(target), target.flag("values", true), target.flag("versions", false));
         boolean explain = target.flag("explain", false);
         target.refuseOthers();
-        if (!exchange.wantsBody()) {
-            throw invalid("a search takes GET, not HEAD");
-        }
         AnswerStream.send(exchange, style.values() ? search : search.withoutValues(), style, explain);
     }
 

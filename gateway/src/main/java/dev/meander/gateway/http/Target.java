@@ -12,18 +12,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A request's path and parameters. Each parameter is read once, so that any left over can be refused. */
 final class Target {
+    private static final Pattern ABSOLUTE = Pattern.compile("(?is)https?://([^/?]++)/?(.*)");
+
+    private @Nullable String authority;
     private final List<String> segments = new ArrayList<>();
     private final Map<String, List<String>> parameters = new LinkedHashMap<>();
     private final List<String> known = new ArrayList<>();
 
     /** Splits before it decodes, so an encoded slash stays inside its segment. A plus is a space only in the query. */
-    Target(String uri) {
-        if (!uri.startsWith("/")) {
-            throw invalid("the request's path must start with /");
+    Target(String target) {
+        String uri = target;
+        if (!target.startsWith("/")) {
+            Matcher absolute = ABSOLUTE.matcher(target);
+            if (!absolute.matches()) {
+                throw invalid("the request's target must start with / or http://");
+            }
+            authority = absolute.group(1);
+            uri = "/" + absolute.group(2);
         }
         int mark = uri.indexOf('?');
         for (String segment : uri.substring(1, mark < 0 ? uri.length() : mark).split("/", -1)) {
@@ -41,6 +52,12 @@ final class Target {
                 }
             }
         }
+    }
+
+    /** The host and port of an absolute target, as a proxy sends it. */
+    @Nullable
+    String authority() {
+        return authority;
     }
 
     List<String> segments() {

@@ -10,6 +10,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -18,9 +19,11 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
 
 /** The fields of one write, read strictly: no unknown or repeated field, no number in quotes, nothing left over. */
 public final class WriteFields {
@@ -183,7 +186,7 @@ public final class WriteFields {
         if (value != null) {
             throw invalid("give value or value_base64, not both");
         }
-        String text = text(name, json);
+        String text = name.equals("value") && json.currentToken().isStructStart() ? structure(json) : text(name, json);
         try {
             if (name.equals("value")) {
                 // Throws at an unpaired surrogate, which getBytes would turn into '?'.
@@ -195,6 +198,22 @@ public final class WriteFields {
         } catch (IllegalArgumentException e) {
             throw invalid(name + " is malformed: " + e.getMessage());
         }
+    }
+
+    /** The object or array that the parser is on, as compact JSON. Numbers keep their spelling. */
+    private static String structure(JsonParser json) {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator copy = Json.FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
+            copy.copyCurrentEvent(json);
+            while (!copy.streamWriteContext().inRoot()) {
+                if (json.nextToken().isNumeric()) {
+                    copy.writeNumber(json.getString());
+                } else {
+                    copy.copyCurrentEvent(json);
+                }
+            }
+        }
+        return text.toString();
     }
 
     private static String text(String name, JsonParser json) {

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** GEOPOS, GEOHASH, GEODIST and ZCARD. */
+/** The commands that read members or keys by name. */
 final class ReadCommands {
     private ReadCommands() {}
 
@@ -35,6 +35,27 @@ final class ReadCommands {
 
     static CompletableFuture<Reply> zcard(RespConnection connection, Arguments arguments) {
         return connection.client().count(arguments.key()).thenApply(Reply::of);
+    }
+
+    static CompletableFuture<Reply> zscore(RespConnection connection, Arguments arguments) {
+        return locate(connection, arguments.key(), arguments.member())
+                .thenApply(point -> point.isEmpty()
+                        ? ReplyWriter::noString
+                        : out -> out.decimal(Long.toString(point.get().score())));
+    }
+
+    /** A key that is named twice counts twice. */
+    static CompletableFuture<Reply> exists(RespConnection connection, Arguments arguments) {
+        return Waves.inWavesOf(1, arguments.rest(Arguments::key), connection.client()::count)
+                .thenApply(sizes ->
+                        Reply.of(sizes.stream().filter(size -> size > 0).count()));
+    }
+
+    static CompletableFuture<Reply> type(RespConnection connection, Arguments arguments) {
+        return connection
+                .client()
+                .count(arguments.key())
+                .thenApply(size -> out -> out.status(size > 0 ? "zset" : "none"));
     }
 
     static Search everywhere(String layer) {

@@ -77,9 +77,14 @@ record ReplyWriter(Bytes out, boolean resp3) {
     }
 
     private void coordinate(double degrees) {
-        String text = Math.abs(degrees) < 1e-3 || degrees == Math.rint(degrees)
-                ? BigDecimal.valueOf(degrees).stripTrailingZeros().toPlainString()
-                : NumberOutput.toString(degrees, true);
+        decimal(
+                Math.abs(degrees) < 1e-3 || degrees == Math.rint(degrees)
+                        ? BigDecimal.valueOf(degrees).stripTrailingZeros().toPlainString()
+                        : NumberOutput.toString(degrees, true));
+    }
+
+    /** A double, which RESP2 has only as a string. */
+    void decimal(String text) {
         if (resp3) {
             end(out.add(',').add(text));
         } else {
