@@ -15,6 +15,7 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- Only to read folders of format 1. -->
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>

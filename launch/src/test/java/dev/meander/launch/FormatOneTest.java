@@ -61,6 +61,7 @@ class FormatOneTest {
             SampleFolder.copy(zip.getPath("folder"), folder);
         }
         assertThat(items).hasSize(SampleFolder.ITEMS);
+        assertThat(folder.resolve("data/format")).content().startsWith("meander data format 1 ");
         assertThat(contents(folder.resolve("data/log"))).contains(SampleFolder.LATE);
         assertThat(contents(folder.resolve("data/runs"))).contains("b100").doesNotContain(SampleFolder.LATE);
         return items;
@@ -70,6 +71,7 @@ class FormatOneTest {
         try {
             cluster.start();
             assertHoldsExactly(cluster, items);
+            assertThat(cluster.folder("n1").resolve("data/format")).content().startsWith("meander data format 2 ");
             // Once more, from the checkpoint that today's code has laid over the old one.
             cluster.stop();
             cluster.start();

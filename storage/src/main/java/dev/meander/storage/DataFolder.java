@@ -3,7 +3,6 @@ package dev.meander.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
@@ -13,17 +12,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
 /** A node's folder, locked. All state is under {@code data}, which appears and is set aside by one rename each. */
 final class DataFolder implements AutoCloseable {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final String LOG = "log";
-    static final String CATALOG = "catalog";
     static final String RUNS = "runs";
+    static final String SET_ASIDE = "set-aside-";
 
     private static final String FORMAT = "format";
     private static final Pattern FORMAT_LINE = Pattern.compile("meander data format ([0-9]{1,9}) .*\n");
@@ -33,10 +32,6 @@ final class DataFolder implements AutoCloseable {
 
     private final Path dir;
     private final FileChannel lock;
-
-    interface Initializer {
-        void fill(Path data) throws IOException;
-    }
 
     private DataFolder(Path dir, FileChannel lock) {
         this.dir = dir;
@@ -63,10 +58,24 @@ final class DataFolder implements AutoCloseable {
     }
 
     static String formatLine(int version) {
-        String line = "meander data format " + version;
-        CRC32C crc = new CRC32C();
-        crc.update(line.getBytes(ISO_8859_1));
-        return line + " " + Long.toHexString(crc.getValue()) + "\n";
+        byte[] line = ("meander data format " + version).getBytes(ISO_8859_1);
+        return new String(line, ISO_8859_1) + " " + Integer.toHexString(Checksum.of(line, line.length)) + "\n";
+    }
+
+    /** Throws unless it is one that this release reads. */
+    static int version(Path data) throws IOException {
+        Path format = data.resolve(FORMAT);
+        String line = Files.readString(format, ISO_8859_1);
+        Matcher parts = FORMAT_LINE.matcher(line);
+        int version = parts.matches() ? Integer.parseInt(parts.group(1)) : VERSION;
+        if (!line.equals(formatLine(version))) {
+            throw new DamagedDiskException(format + " has a wrong checksum");
+        }
+        if (version != 1 && version != VERSION) {
+            throw new IOException("the data in " + data + " has format version " + version
+                    + ", and this Meander reads only versions 1 to " + VERSION + "; run the release that wrote it");
+        }
+        return version;
     }
 
     Path root() {
@@ -77,49 +86,59 @@ final class DataFolder implements AutoCloseable {
         return dir.resolve("data");
     }
 
-    void createIfAbsent(Initializer initializer) throws IOException {
+    void createIfAbsent(Segments.Medium medium) throws IOException {
         if (!Presence.exists(data())) {
-            create(initializer);
+            create(medium);
         }
         // Also for old data, whose maker may have been killed just before this.
         Sync.directory(dir);
     }
 
-    private void create(Initializer initializer) throws IOException {
+    private void create(Segments.Medium medium) throws IOException {
         Path unfinished = dir.resolve("data.tmp");
-        if (Files.exists(unfinished)) {
-            MoreFiles.deleteRecursively(unfinished, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
+        deleteIfPresent(unfinished);
         Files.createDirectories(unfinished.resolve(LOG));
         Files.createDirectories(unfinished.resolve(RUNS));
-        initializer.fill(unfinished);
-        Files.writeString(unfinished.resolve(FORMAT), formatLine(VERSION), CREATE, WRITE, SYNC);
-        Sync.directory(unfinished);
+        new Segments(unfinished.resolve(LOG), medium, 0).extendTo(0);
+        Manifest.create(unfinished, new Manifest.Contents(Commit.FIRST, new TreeMap<>(), false));
+        writeFormat(unfinished);
         Sync.directory(dir.resolve(".."));
         Files.move(unfinished, data(), ATOMIC_MOVE);
     }
 
-    /** Throws unless the data is of this version. */
-    void verify() throws IOException {
-        Path format = data().resolve(FORMAT);
-        String line = Files.readString(format, ISO_8859_1);
-        Matcher parts = FORMAT_LINE.matcher(line);
-        int version = parts.matches() ? Integer.parseInt(parts.group(1)) : VERSION;
-        if (!line.equals(formatLine(version))) {
-            throw new DamagedDiskException(format + " is damaged");
+    /**
+     * Makes a folder of format 1 one of format 2. It changes by one rename, that of the format file: until then it
+     * has only gained a manifest, which format 1 ignores, and afterwards it only loses the catalog.
+     */
+    void migrate(Manifest.Contents contents) throws IOException {
+        boolean hasCatalog = Presence.exists(data().resolve(FormatOneCatalog.FOLDER));
+        if (version(data()) == 1) {
+            Manifest.create(data(), contents);
+            Sync.directory(data());
         }
-        if (version != VERSION) {
-            throw new IOException("the data folder " + dir + " has format version " + version
-                    + ", and this Meander reads only version " + VERSION + "; run the release that wrote it");
+        if (hasCatalog) {
+            // Also if it says 2, since the process that wrote that may have been killed before its sync.
+            writeFormat(data());
+            deleteIfPresent(data().resolve(FormatOneCatalog.FOLDER));
+        }
+    }
+
+    private static void writeFormat(Path data) throws IOException {
+        Sync.replace(data.resolve(FORMAT), formatLine(VERSION).getBytes(ISO_8859_1));
+    }
+
+    private static void deleteIfPresent(Path folder) throws IOException {
+        if (Presence.exists(folder)) {
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
     Path setAside() throws IOException {
         int number = 1;
-        while (Files.exists(dir.resolve("set-aside-" + number))) {
+        while (Presence.exists(dir.resolve(SET_ASIDE + number))) {
             number++;
         }
-        Path target = Files.move(data(), dir.resolve("set-aside-" + number), ATOMIC_MOVE);
+        Path target = Files.move(data(), dir.resolve(SET_ASIDE + number), ATOMIC_MOVE);
         Sync.directory(dir);
         return target;
     }

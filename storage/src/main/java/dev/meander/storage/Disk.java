@@ -9,11 +9,16 @@ import java.util.function.Consumer;
 /**
  * All that a server keeps: one checkpoint, and a log of the batches appended since. Calls are made on the server's
  * loop and never block; callbacks run on it later. While the disk is full, work waits and is tried again. After any
- * other failure, a failed sync above all, no callback runs again and the disk's owner is told.
+ * other failure to read or write, no callback runs again and the disk's owner is told.
  */
 public interface Disk {
-    /** The checkpoint's records by id, and the batches after it, oldest first. All empty on a new disk. */
-    record Recovered(SortedMap<Long, byte[]> records, List<byte[]> batches) {}
+    /**
+     * The checkpoint's records by id, and the batches after it, oldest first. All empty on a new disk.
+     *
+     * @param doubtfulTail whether the log's end has failed its checksum and been cut, so that batches which were
+     *     reported as safe may be missing. It stays true, over restarts too, until the next checkpoint
+     */
+    record Recovered(SortedMap<Long, byte[]> records, List<byte[]> batches, boolean doubtfulTail) {}
 
     /** Takes rows in key order. May run on another thread, and may keep the arrays. */
     interface RowReader {
@@ -21,6 +26,11 @@ public interface Disk {
 
         /** After the last row, on the same thread. */
         default void end() {}
+
+        /** Whether to go on past a bad block. At its keys, rows may then be missing or out of date. */
+        default boolean salvages() {
+            return false;
+        }
     }
 
     /** Called once, before anything else. */
@@ -38,8 +48,24 @@ public interface Disk {
      */
     void checkpoint(Changes changes, Runnable durable);
 
-    /** Reads the span as the checkpoints asked for so far leave it, untouched by later ones. */
-    <T extends RowReader> void read(Span span, T reader, Consumer<T> done);
+    /**
+     * Reads the span as the checkpoints asked for so far leave it, untouched by later ones. Reads may end in any order.
+     * If one meets a bad block, {@code damaged} runs in place of {@code done}, after the listener has heard of it.
+     */
+    <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged);
+
+    /** For a caller that cannot go on without the rows. */
+    default <T extends RowReader> void read(Span span, T reader, Consumer<T> done) {
+        read(span, reader, done, () -> {
+            throw new DamagedDiskException("rows of " + span + " have a wrong checksum");
+        });
+    }
+
+    /**
+     * Sets the one listener, which hears of the keys of each block of rows that fails its checksum. They cannot be read
+     * until {@link Changes#deleteRows} has erased them. All other keys are unharmed.
+     */
+    void onDamage(Consumer<Span> listener);
 
     /** False while free space is below the reserve, or work is waiting for space. */
     boolean hasRoom();

@@ -5,23 +5,26 @@ import dev.meander.geo.Span;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Disk} in a folder. One thread writes the log, and one merges runs. A third applies checkpoints and reads
- * spans in the order asked, which is all the isolation that reads need. Both queues are bounded by their caller, who
- * sees what is pending.
+ * A {@link Disk} in a folder. One thread writes the log. Another applies checkpoints and begins reads in the order
+ * asked, which is all the isolation that reads need; reads and merges then run on threads of their own. The queues are
+ * bounded by their caller, who sees what is pending.
  */
 public final class FileDisk implements Disk, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final long UPKEEP_MILLIS = 250;
+
+    /** A spare segment of the log is deleted every so many upkeeps. A busy log makes it again, which costs little. */
+    private static final int UPKEEPS_PER_SPARE = 40;
 
     private final Closer resources;
     private final Reporter reporter;
@@ -29,8 +32,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Store store;
     private final Segments segments;
     private final Log log;
-    private final ScheduledExecutorService storeThread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("disk-store").daemon().factory());
+    private final Workers workers;
+    private long upkeeps;
 
     // The loop's own.
     private @Nullable Recovered recovered;
@@ -43,33 +46,34 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.resources = resources;
         this.reporter = reporter;
         space = new Space(folder.root().resolve("ballast"), reporter);
-        space.retryWhileFull(() -> Catalog.loadLibrary(folder.root()));
-        folder.createIfAbsent(data -> {
-            Catalog.create(data.resolve(DataFolder.CATALOG));
-            new Segments(data.resolve(DataFolder.LOG), medium, 0).extendTo(0);
-        });
-        folder.verify();
-
-        Catalog catalog = new Catalog(folder.data().resolve(DataFolder.CATALOG));
-        resources.register(catalog::close);
-        space.retryWhileFull(catalog::open);
-        Checkpoint checkpoint = catalog.latest().checkpoint();
-        segments = new Segments(folder.data().resolve(DataFolder.LOG), medium, checkpoint.logPosition());
+        workers = new Workers(reporter);
+        folder.createIfAbsent(medium);
+        // All is read before anything is changed, so a folder that is refused stays as it was.
+        StoredData stored = new StoredData(folder.data(), medium, false);
+        RunFiles files = new RunFiles(folder.data().resolve(DataFolder.RUNS), stored.runs, space, reporter, workers);
+        resources.register(files::close);
+        segments = stored.segments;
         resources.register(segments::close);
-        LogReader.Contents contents = LogReader.read(segments::sector, checkpoint.logPosition());
-        if (contents.markedCheckpoint() > checkpoint.number()) {
-            throw new DamagedDiskException("RocksDB holds checkpoint " + checkpoint.number() + ", but checkpoint "
-                    + contents.markedCheckpoint() + " was durable");
+        recovered = stored.recovered();
+        LogReader.Contents contents = stored.log;
+        if (contents.doubtful()) {
+            LOG.warn("the log fails its checksum at its end, sector {}, and is cut there", contents.end());
         }
-        store = new Store(folder.data().resolve(DataFolder.RUNS), catalog, space, reporter);
-        resources.register(store::close);
-        store.open();
+        space.retryWhileFull(() -> folder.migrate(stored.manifest));
+
+        // What was read may be in the page cache alone. And the doubt must be on record before its cause is erased.
+        Manifest manifest = new Manifest(folder.data(), stored.manifest);
+        Checkpoint checkpoint = manifest.latest().checkpoint();
+        Commit again =
+                new Commit(manifest.latest().sequence() + 1, checkpoint, recovered.doubtfulTail(), stored.runs.ids());
+        space.retryWhileFull(() -> manifest.write(again, Map.of()));
+        files.deleteStrays();
         segments.settle(contents);
-        recovered = new Recovered(catalog.records(), contents.batches());
+        store = new Store(files, stored.runs, manifest, medium.leastSliceBytes(), space, reporter, workers);
         checkpoints = checkpoint.number();
         appendedBatches = checkpoint.batches() + contents.batches().size();
         syncedBatches = appendedBatches;
-        space.check(0);
+        space.check(store.storedBytes());
         log = new Log(segments, contents.end(), space, reporter);
         if (contents.markedCheckpoint() < checkpoints) {
             log.mark(checkpoints, () -> {});
@@ -79,10 +83,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     /**
      * Locks the folder, making it if need be, and reads it back. Waits if the disk is too full for that.
      *
-     * @param onFailure called at most once, on a disk thread; given a {@link DamagedDiskException} only if stored bytes
-     *     have failed their checksum
+     * @param onFailure called at most once, on a disk thread, if a file cannot be read or written
      * @throws IOException if the folder is in use, of another format version, or cannot be reached
-     * @throws DamagedDiskException if it has lost anything that was safe
+     * @throws DamagedDiskException if the manifest is lost, or a part of the log before its last group
      */
     public static FileDisk open(Path dir, Executor loop, Consumer<Throwable> onFailure) throws IOException {
         return open(dir, loop, onFailure, Segments.Medium.STANDARD);
@@ -138,21 +141,23 @@ public final class FileDisk implements Disk, AutoCloseable {
         long number = ++checkpoints;
         long batches = appendedBatches;
         CompletableFuture<Long> position = log.barrier();
-        onStoreThread(() -> {
+        workers.onStoreThread(() -> {
             Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position));
             store.write(changes, checkpoint);
             log.mark(number, durable);
             space.unlessFull(() -> segments.recycle(checkpoint.logPosition(), log.end()));
-            store.tendMerges();
+            store.startMerges();
         });
     }
 
     @Override
-    public <T extends RowReader> void read(Span span, T reader, Consumer<T> done) {
-        onStoreThread(() -> {
-            store.read(span, reader);
-            reporter.deliver(List.of(() -> done.accept(reader)));
-        });
+    public <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
+        workers.onStoreThread(() -> store.read(span, reader, () -> done.accept(reader), damaged));
+    }
+
+    @Override
+    public void onDamage(Consumer<Span> listener) {
+        workers.onStoreThread(() -> store.onDamage(listener));
     }
 
     @Override
@@ -165,7 +170,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void close() {
         reporter.stop();
         try {
-            storeThread.close();
+            workers.close();
             log.join();
             resources.close();
         } catch (IOException e) {
@@ -175,22 +180,18 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The reporter takes failures.
     private void start() {
         log.start();
-        storeThread.scheduleWithFixedDelay(
-                () -> reporter.guard(this::upkeep), UPKEEP_MILLIS, UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
+        workers.repeatOnStoreThread(UPKEEP_MILLIS, this::upkeep);
     }
 
     private void upkeep() throws IOException {
         space.check(store.storedBytes());
-        store.tendMerges();
-        space.unlessFull(() -> segments.prepare(log.end()));
-    }
-
-    private void onStoreThread(Reporter.Work work) {
-        if (!reporter.stopped()) {
-            storeThread.execute(() -> reporter.guard(work));
+        store.startMerges();
+        store.scrub();
+        if (++upkeeps % UPKEEPS_PER_SPARE == 0) {
+            segments.dropSpare(log.end());
         }
+        space.unlessFull(() -> segments.prepare(log.end()));
     }
 }

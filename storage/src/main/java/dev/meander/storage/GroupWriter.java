@@ -6,10 +6,12 @@ import java.nio.ByteBuffer;
 /**
  * Lays one group, the entries that share a sync, over sectors. Its payload is the length of the rest (4 bytes), then
  * entries: a batch is its length (4) and its bytes; a mark is -1 (4) and the number of a durable checkpoint (8).
+ * Last comes -2 (4) and filler up to the end of a page, so that writing one group never puts an earlier one at risk.
  */
 final class GroupWriter {
     static final int MARK = -1;
     static final int MARK_BYTES = 12;
+    static final int FILLER = -2;
 
     private static final int BUFFER_SECTORS = 512;
     private static final byte[] PADDING = new byte[Sector.PAYLOAD_BYTES];
@@ -23,6 +25,7 @@ final class GroupWriter {
             .alignedSlice(Sector.BYTES)
             .limit(BUFFER_SECTORS * Sector.BYTES);
     private long groupStart;
+    private long groupEnd;
     private long position;
 
     GroupWriter(Output output, long position) {
@@ -40,12 +43,13 @@ final class GroupWriter {
     }
 
     long endOfGroup(int entryBytes) {
-        return position + Sector.count(4L + entryBytes);
+        return Sector.wholePages((position + Sector.count(8L + entryBytes)) * Sector.BYTES) / Sector.BYTES;
     }
 
     void begin(int entryBytes) throws IOException {
         groupStart = position;
-        putInt(entryBytes);
+        groupEnd = endOfGroup(entryBytes);
+        putInt(Math.toIntExact((groupEnd - groupStart) * Sector.PAYLOAD_BYTES - 4));
     }
 
     void batch(byte[] batch) throws IOException {
@@ -58,7 +62,11 @@ final class GroupWriter {
     }
 
     void end() throws IOException {
+        putInt(FILLER);
         put(PADDING, -buffer.position() & (Sector.BYTES - 1));
+        while (position < groupEnd) {
+            put(PADDING, PADDING.length);
+        }
         drain();
     }
 

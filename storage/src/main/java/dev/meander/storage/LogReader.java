@@ -3,6 +3,7 @@ package dev.meander.storage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>old, with no later group beyond it: the end. Its group, if one was begun, was never synced;
- *   <li>old, with a later group beyond it: a synced write that the disk has lost;
- *   <li>invalid: damage.
+ *   <li>invalid, with no later group beyond it: a doubtful end. Either a loss of power tore a group that was never
+ *       synced, or a synced one has decayed. Only peers can tell which;
+ *   <li>either, with a later group beyond it: a synced write that the disk has lost.
  * </ul>
  */
 final class LogReader {
@@ -29,28 +31,53 @@ final class LogReader {
      * @param lastGroup where the last whole group starts
      * @param end where it ends
      * @param tornEnd where the remains of an unfinished group end
+     * @param doubtful whether that group may have been synced
      */
-    record Contents(List<byte[]> batches, long markedCheckpoint, long lastGroup, long end, long tornEnd) {}
+    record Contents(
+            List<byte[]> batches, long markedCheckpoint, long lastGroup, long end, long tornEnd, boolean doubtful) {}
 
     private final Input input;
     private final List<byte[]> batches = new ArrayList<>();
     private final byte[] payload = new byte[Sector.PAYLOAD_BYTES];
     private long markedCheckpoint;
+    private long lastGroup;
+    private long end;
+    private boolean doubtful;
 
-    private LogReader(Input input) {
+    private LogReader(Input input, long start) {
         this.input = input;
+        this.lastGroup = start;
+        this.end = start;
     }
 
     static Contents read(Input input, long start) throws IOException {
-        LogReader reader = new LogReader(input);
-        long lastGroup = start;
-        long end = start;
-        for (ByteBuffer group = reader.group(end); group != null; group = reader.group(end)) {
+        LogReader reader = new LogReader(input, start);
+        reader.readGroups();
+        return reader.contents(reader.tornEnd());
+    }
+
+    /** The groups up to the first that is not whole, whatever is wrong with that one. */
+    static Contents salvage(Input input, long start) throws IOException {
+        LogReader reader = new LogReader(input, start);
+        try {
+            reader.readGroups();
+            return reader.contents(reader.tornEnd());
+        } catch (DamagedDiskException | NoSuchFileException e) {
+            reader.doubtful = true;
+            return reader.contents(reader.end);
+        }
+    }
+
+    private Contents contents(long tornEnd) {
+        return new Contents(batches, markedCheckpoint, lastGroup, end, tornEnd, doubtful);
+    }
+
+    private void readGroups() throws IOException {
+        for (ByteBuffer group = group(end); group != null; group = group(end)) {
             lastGroup = end;
             end += Sector.count(group.limit());
-            reader.decode(group, lastGroup);
+            decode(group, lastGroup);
         }
-        return new Contents(reader.batches, reader.markedCheckpoint, lastGroup, end, reader.tornEnd(end));
     }
 
     /** Null if it was never finished. Grows by the sectors read, never by the length that it claims. */
@@ -60,14 +87,15 @@ final class LogReader {
         for (long position = start; bytes.size() < length; position++) {
             ByteBuffer sector = input.sector(position);
             if (sector == null) {
-                throw new IOException("the log's segment file for sector " + position + " is missing");
+                throw new NoSuchFileException("the log's segment for sector " + position);
             }
             Sector.State state = Sector.state(sector, position);
-            if (state == Sector.State.OLD) {
+            if (state != Sector.State.CURRENT) {
+                doubtful = state == Sector.State.DAMAGED;
                 return null;
             }
-            if (state == Sector.State.DAMAGED || Sector.groupStart(sector) != start) {
-                throw damaged(position, "its checksum or header is wrong");
+            if (Sector.groupStart(sector) != start) {
+                throw damaged(position, "it belongs to another group");
             }
             if (position == start) {
                 length += sector.getInt(Sector.HEADER_BYTES);
@@ -84,7 +112,9 @@ final class LogReader {
     private void decode(ByteBuffer entries, long position) {
         while (entries.hasRemaining()) {
             int length = entries.remaining() < 4 ? Integer.MIN_VALUE : entries.getInt();
-            if (length == GroupWriter.MARK && entries.remaining() >= 8) {
+            if (length == GroupWriter.FILLER) {
+                return;
+            } else if (length == GroupWriter.MARK && entries.remaining() >= 8) {
                 markedCheckpoint = Math.max(markedCheckpoint, entries.getLong());
             } else if (length >= 0 && length <= entries.remaining()) {
                 byte[] batch = new byte[length];
@@ -97,7 +127,7 @@ final class LogReader {
     }
 
     /** Unused sectors that have rotted are cut with the torn ones, before the log's end reaches them. */
-    private long tornEnd(long end) throws IOException {
+    private long tornEnd() throws IOException {
         long tornEnd = end;
         for (long position = end; ; position++) {
             ByteBuffer sector = input.sector(position);

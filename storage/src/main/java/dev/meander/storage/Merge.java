@@ -5,71 +5,89 @@ import dev.meander.geo.SpanSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
- * Neighbouring runs that are to become one.
+ * One run that is to be written from neighbouring others. It either replaces them and has the next level, which keeps
+ * the stack low, or is a slice of a {@link Sweep}, which gives space back.
  *
- * @param whole whether they include the oldest run, so that deletions have nothing left to hide
- * @param bytes a guess at the result's size
+ * @param span the keys to merge: all, but for a slice
+ * @param visible those of them that no run above the inputs has erased
+ * @param whole whether the inputs include the oldest run, so that deletions have nothing left to hide
  */
-record Merge(List<Run> inputs, int level, boolean whole, long bytes) {
+record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whole) {
     /** Wide, because only span reads pay for the number of runs, while every row pays for each level. */
     static final int WIDTH = 16;
 
-    private static final long MIN_WHOLE_BYTES = 16 << 20;
-    private static final int WHOLE_LEVEL = Integer.MAX_VALUE;
+    private static final int PROGRESS_ROWS = 1024;
+    private static final int PROGRESS_BYTES = 1 << 20;
+
+    static Merge of(Runs runs, int from, int to, Span span, int level) {
+        return new Merge(
+                runs.between(from, to), span, runs.visibleBelow(to, span).spans(), level, from == 0);
+    }
 
     /**
-     * The merges that are due, best first. All runs are merged once neither the oldest nor the live rows are more
-     * than half of the store, which bounds dead rows and leaves a store that only grows alone. Short of that,
-     * {@link #WIDTH} runs of one level make one of the next.
+     * Wherever {@link #WIDTH} neighbours of one level lie above the newest slice, they make one run of the next.
+     * Those that are being merged, or have a bad block that still matters, are left alone.
      */
-    static List<Merge> due(List<Run> runs, long liveBytes) {
+    static List<Merge> due(Runs runs, Predicate<Run> merging) {
         List<Merge> due = new ArrayList<>();
-        if (runs.size() < 2) {
-            return due;
-        }
-        SpanSet erased = new SpanSet();
-        runs.forEach(run -> run.erased.forEach(erased::add));
-        Run oldest = runs.getFirst();
-        long kept = oldest.bytes()
-                - erased.spans().stream().mapToLong(oldest::bytesIn).sum();
-        if (bytes(runs) - kept >= Math.max(kept, MIN_WHOLE_BYTES) && bytes(runs) / 2 >= liveBytes) {
-            due.add(new Merge(List.copyOf(runs), WHOLE_LEVEL, true, Math.max(kept, liveBytes)));
-        }
-        for (int end = runs.size(), start; end > 0; end = start) {
-            int level = runs.get(end - 1).level;
-            start = end - 1;
-            while (start > 0 && runs.get(start - 1).level == level) {
+        List<Run> list = runs.list();
+        int bottom = Sweep.top(runs);
+        for (int end = list.size(), start; end > bottom; end = Math.min(start, end - 1)) {
+            int level = list.get(end - 1).level;
+            start = end;
+            while (start > bottom
+                    && list.get(start - 1).level == level
+                    && !merging.test(list.get(start - 1))
+                    && runs.damageOf(start - 1).isEmpty()) {
                 start--;
             }
             if (end - start >= WIDTH) {
-                List<Run> inputs = List.copyOf(runs.subList(start, end));
-                due.add(new Merge(inputs, level + 1, start == 0, bytes(inputs)));
+                due.add(of(runs, start, end, Span.ALL, level + 1));
             }
         }
         return due;
     }
 
-    static long bytes(List<Run> runs) {
-        return runs.stream().mapToLong(Run::bytes).sum();
+    /** At most about the size of the result. */
+    long bytes() {
+        return inputs.list().stream()
+                .mapToLong(run -> visible.stream().mapToLong(run::bytesIn).sum())
+                .sum();
     }
 
-    /** Every so many rows it tells {@code progress}, which may throw, how many bytes it has read. */
-    Run run(RunWriter out, LongConsumer progress) throws IOException {
-        MergedRows rows = new MergedRows(inputs, Span.ALL);
+    /** Empty if it meets a bad block. Now and then it tells {@code progress}, which may throw, how much it has read. */
+    Optional<Run> run(RunWriter out, LongConsumer progress) throws IOException {
+        MergedRows rows = new MergedRows(inputs.list(), new SpanSet(visible));
         long count = 0;
         long read = 0;
-        for (PackedRow row = rows.next(); row != null; row = rows.next()) {
+        long told = 0;
+        for (PackedRow row = rows.next(); row != null && rows.isWhole(); row = rows.next()) {
             if (!(whole && row.isDeletion())) {
                 out.add(row);
             }
             read += row.end() - row.start;
-            if (++count % 1024 == 0) {
+            if (++count % PROGRESS_ROWS == 0 || read - told > PROGRESS_BYTES) {
+                told = read;
                 progress.accept(read);
             }
         }
-        return out.finish(level, whole ? List.of() : rows.erased());
+        return rows.isWhole() ? Optional.of(out.finish(level, erased())) : Optional.empty();
+    }
+
+    private List<Span> erased() {
+        if (level == Run.SLICE) {
+            return List.of(span);
+        }
+        return whole
+                ? List.of()
+                : new SpanSet(inputs.list().stream()
+                                .flatMap(run -> run.erased.stream())
+                                .toList())
+                        .spans();
     }
 }

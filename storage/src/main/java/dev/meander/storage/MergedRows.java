@@ -7,19 +7,18 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Walks a span of several runs in order, giving the newest change of each row that no newer run has erased. */
+/** Walks some spans of several runs in order, giving the newest change of each row that no newer run has erased. */
 final class MergedRows {
     private static final PackedRow NO_ROW = PackedRow.at(new byte[PackedRow.HEADER_BYTES], 0);
 
-    private final SpanSet erased = new SpanSet();
+    private final SpanSet lost = new SpanSet();
 
     // A binary heap. PriorityQueue cannot replace its top, and took twice the comparisons.
     private final Cursor[] heap;
     private int size;
 
-    /** The runs go from oldest to newest. */
-    MergedRows(List<Run> runs, Span span) {
-        SpanSet visible = new SpanSet(List.of(span));
+    /** The runs go from oldest to newest. Takes the keys to walk, and changes that set. */
+    MergedRows(List<Run> runs, SpanSet visible) {
         heap = new Cursor[runs.size()];
         for (Run run : runs.reversed()) {
             Cursor cursor = new Cursor(run, size, visible.spans());
@@ -27,14 +26,18 @@ final class MergedRows {
                 heap[size++] = cursor;
             }
             run.erased.forEach(visible::remove);
-            run.erased.forEach(erased::add);
         }
         Arrays.sort(heap, 0, size);
     }
 
-    /** All that the runs erase in older ones. */
-    List<Span> erased() {
-        return erased.spans();
+    /** Whether no bad block has been skipped. While that holds, every row given so far is right. */
+    boolean isWhole() {
+        return lost.isEmpty();
+    }
+
+    /** The keys at which bad blocks have been skipped, so that rows may be missing or out of date. */
+    List<Span> lost() {
+        return lost.spans();
     }
 
     /** Deletions too. The row's bytes last until the next call. */
@@ -65,7 +68,7 @@ final class MergedRows {
         heap[at] = top;
     }
 
-    private static final class Cursor implements Comparable<Cursor> {
+    private final class Cursor implements Comparable<Cursor> {
         final Run run;
         final int age;
         final List<Span> visible;
@@ -120,20 +123,32 @@ final class MergedRows {
 
         @SuppressWarnings("ReferenceEquality") // It asks whether the row lives in this very array.
         private boolean readBlock() {
-            if (nextBlock == run.blocks) {
-                return false;
-            }
             if (block == row.bytes) {
                 block = spare;
                 spare = row.bytes;
             }
-            blockBytes = run.blockBytes(nextBlock);
-            if (block.length < blockBytes) {
-                block = new byte[blockBytes + 2048];
-            }
-            run.readBlock(nextBlock++, block);
             at = 0;
-            return true;
+            blockBytes = 0;
+            // No block is read unless it may hold a row that is wanted, so damage elsewhere does no harm.
+            while (nextBlock < run.blocks()) {
+                Span keys = run.keysOf(nextBlock);
+                if (!keys.start().isBefore(end)) {
+                    if (!nextSpan()) {
+                        return false;
+                    }
+                    continue;
+                }
+                int bytes = run.blockBytes(nextBlock);
+                if (block.length < bytes) {
+                    block = new byte[bytes + 2048];
+                }
+                if (run.readBlock(nextBlock++, block)) {
+                    blockBytes = bytes;
+                    return true;
+                }
+                visible.forEach(wanted -> lost.add(wanted.intersect(keys)));
+            }
+            return false;
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.meander.storage;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,10 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A file of sorted rows and deletions that never changes, and overrides all older runs. Big-endian:
+ * A file of sorted rows and deletions that never changes, and overrides all older runs. Any thread may read it.
+ * Big-endian:
  *
  * <pre>
  * blocks   {@link PackedRow}s
@@ -20,43 +26,44 @@ import java.util.zip.CRC32C;
  * erased   per span that this run empties in older ones: start (16), end (16)
  * trailer  id (8), level (4), blocks (4), erased spans (4), CRC32C of all since the blocks (4)
  * </pre>
+ *
+ * A run whose index fails its checksum stands as one bad block that spans all keys.
  */
 final class Run implements AutoCloseable {
     static final int INDEX_ENTRY_BYTES = 28;
     static final int SPAN_BYTES = 32;
     static final int TRAILER_BYTES = 24;
 
+    /** The level of a run that a {@link Sweep} has written. All its rows lie in the one span that it erases. */
+    static final int SLICE = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+
     final long id;
 
-    /** How many merges its rows have been through. */
+    /** How many merges its rows have been through, or {@link #SLICE}. */
     final int level;
 
-    final int blocks;
     final List<Span> erased = new ArrayList<>();
 
     private final Path path;
-    private final FileChannel file;
+    private final @Nullable FileChannel file;
+    private final int blocks;
+
+    /** All of the file after the blocks. */
     private final ByteBuffer index;
 
-    private Run(Path path, FileChannel file, long id) throws IOException {
+    private final Set<Integer> badBlocks = ConcurrentHashMap.newKeySet();
+
+    private Run(Path path, @Nullable FileChannel file, long id, ByteBuffer index) {
         this.path = path;
         this.file = file;
         this.id = id;
-        ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
-        read(trailer, Math.max(0, file.size() - TRAILER_BYTES));
-        level = trailer.getInt(8);
-        blocks = trailer.getInt(12);
-        int spans = trailer.getInt(16);
-        long tailBytes = (long) blocks * INDEX_ENTRY_BYTES + (long) spans * SPAN_BYTES + TRAILER_BYTES;
-        if (trailer.getLong(0) != id || blocks < 0 || spans < 0 || tailBytes > Math.min(file.size(), 1 << 28)) {
-            throw damaged("its trailer is wrong");
-        }
-        index = ByteBuffer.allocate((int) tailBytes);
-        read(index, file.size() - tailBytes);
-        if (checksum(index.array(), index.capacity() - 4) != trailer.getInt(20)) {
-            throw damaged("its index has a wrong checksum");
-        }
-        for (int i = 0, at = blocks * INDEX_ENTRY_BYTES; i < spans; i++, at += SPAN_BYTES) {
+        this.index = index;
+        int trailer = index.capacity() - TRAILER_BYTES;
+        level = index.getInt(trailer + 8);
+        blocks = index.getInt(trailer + 12);
+        for (int at = blocks * INDEX_ENTRY_BYTES; at < trailer; at += SPAN_BYTES) {
             erased.add(new Span(key(at), key(at + 16)));
         }
     }
@@ -68,18 +75,34 @@ final class Run implements AutoCloseable {
     static Run open(Path dir, long id) throws IOException {
         Path path = path(dir, id);
         FileChannel file = FileChannel.open(path);
+        ByteBuffer index = null;
         try {
-            return new Run(path, file, id);
-        } catch (IOException | RuntimeException e) {
-            file.close();
-            throw e;
+            index = readIndex(file, id);
+        } finally {
+            if (index == null) {
+                file.close();
+            }
         }
+        if (index == null) {
+            LOG.warn("{} is damaged: its index has a wrong checksum", path);
+            return missing(dir, id);
+        }
+        return new Run(path, file, id, index);
     }
 
-    static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
+    /** Stands for a run of which nothing can be read. */
+    static Run missing(Path dir, long id) {
+        ByteBuffer index = ByteBuffer.allocate(INDEX_ENTRY_BYTES + TRAILER_BYTES)
+                .putLong(Key.END.cell())
+                .putLong(Key.END.hash())
+                .putInt(INDEX_ENTRY_BYTES + 12, 1);
+        Run run = new Run(path(dir, id), null, id, index);
+        run.badBlocks.add(0);
+        return run;
+    }
+
+    int blocks() {
+        return blocks;
     }
 
     long bytes() {
@@ -89,6 +112,19 @@ final class Run implements AutoCloseable {
     /** Right to within a block. */
     long bytesIn(Span span) {
         return start(firstBlockFrom(span.end())) - start(firstBlockFrom(span.start()));
+    }
+
+    /** Holds all its rows, of which it must have some. */
+    Span extent() {
+        return new Span(keysOf(0).start(), keysOf(blocks - 1).end());
+    }
+
+    /** Holds all the rows of the block, by the index alone. Rows of one key may lie in several blocks. */
+    Span keysOf(int block) {
+        Key lowest = level == SLICE ? erased.getFirst().start() : Key.FIRST;
+        Key last = key(block * INDEX_ENTRY_BYTES);
+        Key after = last.hash() == Long.MAX_VALUE ? new Key(last.cell() + 1, 0) : new Key(last.cell(), last.hash() + 1);
+        return new Span(block == 0 ? lowest : key((block - 1) * INDEX_ENTRY_BYTES), Key.min(after, Key.END));
     }
 
     /** The first block with a row at or after the key, or {@link #blocks}. */
@@ -110,13 +146,32 @@ final class Run implements AutoCloseable {
         return (int) (start(block + 1) - start(block));
     }
 
-    /** Fills the start of the array. Any thread may call it. */
-    void readBlock(int block, byte[] into) {
+    /** Fills the start of the array. False if the block fails its checksum, which is remembered. */
+    boolean readBlock(int block, byte[] into) {
         int length = blockBytes(block);
-        read(ByteBuffer.wrap(into, 0, length), start(block));
-        if (checksum(into, length) != index.getInt(block * INDEX_ENTRY_BYTES + 24)) {
-            throw damaged("block " + block + " has a wrong checksum");
+        try {
+            if (file != null
+                    && read(file, ByteBuffer.wrap(into, 0, length), start(block))
+                    && Checksum.of(into, length) == index.getInt(block * INDEX_ENTRY_BYTES + 24)) {
+                return true;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(path + " cannot be read: " + e.getMessage(), e);
         }
+        if (badBlocks.add(block)) {
+            LOG.warn("{} is damaged: block {} has a wrong checksum", path, block);
+        }
+        return false;
+    }
+
+    /** Whether the index that is in use has since gone bad in the file, so that the next start would lose the run. */
+    boolean hasIndexDecayed() throws IOException {
+        return file != null && readIndex(file, id) == null;
+    }
+
+    /** The keys of the blocks that have been found bad so far. */
+    SpanSet damage() {
+        return new SpanSet(badBlocks.stream().map(this::keysOf).toList());
     }
 
     DeletedFile delete() throws IOException {
@@ -126,7 +181,9 @@ final class Run implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        if (file != null) {
+            file.close();
+        }
     }
 
     private long start(int block) {
@@ -137,19 +194,32 @@ final class Run implements AutoCloseable {
         return new Key(index.getLong(at), index.getLong(at + 8));
     }
 
-    private void read(ByteBuffer into, long offset) {
-        try {
-            while (into.hasRemaining()) {
-                if (file.read(into, offset + into.position()) < 0) {
-                    throw damaged("it is cut short");
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(path + " cannot be read: " + e.getMessage(), e);
+    /** Null if it fails its checksum. */
+    private static @Nullable ByteBuffer readIndex(FileChannel file, long id) throws IOException {
+        long size = file.size();
+        ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
+        if (size < TRAILER_BYTES || !read(file, trailer, size - TRAILER_BYTES)) {
+            return null;
         }
+        int blocks = trailer.getInt(12);
+        int spans = trailer.getInt(16);
+        long bytes = (long) blocks * INDEX_ENTRY_BYTES + (long) spans * SPAN_BYTES + TRAILER_BYTES;
+        if (trailer.getLong(0) != id || blocks < 0 || spans < 0 || bytes > Math.min(size, 1 << 28)) {
+            return null;
+        }
+        ByteBuffer index = ByteBuffer.allocate((int) bytes);
+        boolean whole = read(file, index, size - bytes)
+                && Checksum.of(index.array(), index.capacity() - 4) == trailer.getInt(20);
+        return whole ? index : null;
     }
 
-    private DamagedDiskException damaged(String cause) {
-        return new DamagedDiskException(path + " is damaged: " + cause);
+    /** False if the file ends first. */
+    private static boolean read(FileChannel file, ByteBuffer into, long offset) throws IOException {
+        while (into.hasRemaining()) {
+            if (file.read(into, offset + into.position()) < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -76,7 +76,7 @@ final class RunWriter implements AutoCloseable {
             rest.putLong(span.end().cell()).putLong(span.end().hash());
         }
         rest.putLong(id).putInt(level).putInt(blocks).putInt(erased.size());
-        rest.putInt(Run.checksum(rest.array(), rest.position()));
+        rest.putInt(Checksum.of(rest.array(), rest.position()));
         write(rest.array(), rest.capacity());
         drain();
         Sync.DATA.sync(file);
@@ -100,7 +100,7 @@ final class RunWriter implements AutoCloseable {
                 .putLong(last.cell)
                 .putLong(last.hash)
                 .putLong(length)
-                .putInt(Run.checksum(block, blockBytes))
+                .putInt(Checksum.of(block, blockBytes))
                 .array());
         blocks++;
         blockBytes = 0;
@@ -115,7 +115,7 @@ final class RunWriter implements AutoCloseable {
             if (!out.hasRemaining()) {
                 drain();
                 if (length % SYNC_BYTES == 0) {
-                    Sync.DATA.sync(file);
+                    Sync.DATA.sync(file); // Not for safety.
                 }
             }
         }

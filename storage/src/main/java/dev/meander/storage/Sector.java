@@ -1,17 +1,19 @@
 package dev.meander.storage;
 
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
- * The log's unit, which a disk writes wholly or not at all: a CRC32C of the rest (4 bytes), the sector's position in
+ * The log's unit, which most disks write wholly or not at all: a CRC32C of the rest (4 bytes), the sector's position in
  * the log (8), its index in its group (4), payload. Every sector of a segment is valid at all times, so a write that
- * never finished shows as valid <em>old</em> sectors, and cannot be mistaken for damage, or damage for it.
+ * never finished shows as valid <em>old</em> sectors, and damage cannot be mistaken for it.
  */
 final class Sector {
     static final int BYTES = 512;
     static final int HEADER_BYTES = 16;
     static final int PAYLOAD_BYTES = BYTES - HEADER_BYTES;
+
+    /** What the kernel writes at a time. A loss of power may spoil all of a page that was being written. */
+    static final int PAGE_BYTES = 4096;
 
     private static final long BLANK = -1;
 
@@ -26,6 +28,10 @@ final class Sector {
     /** How many sectors hold this much payload. */
     static long count(long payloadBytes) {
         return Math.ceilDiv(payloadBytes, PAYLOAD_BYTES);
+    }
+
+    static long wholePages(long bytes) {
+        return Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
     }
 
     /** Completes the sector at this offset, whose payload is in place. */
@@ -55,8 +61,6 @@ final class Sector {
     }
 
     private static int checksum(ByteBuffer sectors, int at) {
-        CRC32C crc = new CRC32C();
-        crc.update(sectors.slice(at + 4, BYTES - 4));
-        return (int) crc.getValue();
+        return Checksum.of(sectors.slice(at + 4, BYTES - 4));
     }
 }

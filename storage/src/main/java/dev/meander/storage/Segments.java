@@ -25,9 +25,9 @@ final class Segments implements AutoCloseable {
 
     private static final String SUFFIX = ".log";
 
-    /** How the files are cut and synced. */
-    record Medium(int segmentSectors, Sync sync) {
-        static final Medium STANDARD = new Medium((4 << 20) / Sector.BYTES, Sync.DATA);
+    /** How the files are cut, and the log synced. */
+    record Medium(int segmentSectors, long leastSliceBytes, Sync sync) {
+        static final Medium STANDARD = new Medium((4 << 20) / Sector.BYTES, 8 << 20, Sync.DATA);
     }
 
     private final Path dir;
@@ -37,6 +37,9 @@ final class Segments implements AutoCloseable {
     // Segments first to last exist, and their names are durable.
     private long first;
     private volatile long last;
+
+    /** The last segment that the log has asked for. */
+    private volatile long needed;
 
     private @Nullable FileChannel open;
     private long openNumber = -1;
@@ -99,6 +102,11 @@ final class Segments implements AutoCloseable {
 
     /** Makes the segments up to the one that holds this position. May be tried again after a failure. */
     void extendTo(long position) throws IOException {
+        needed = position / sectors;
+        addBlanksTo(position);
+    }
+
+    private void addBlanksTo(long position) throws IOException {
         while (last < position / sectors) {
             addBlank(position / sectors);
         }
@@ -135,7 +143,21 @@ final class Segments implements AutoCloseable {
 
     /** Has the next segment ready once the current one is half full. */
     void prepare(long end) throws IOException {
-        extendTo(end + sectors / 2);
+        addBlanksTo(end + sectors / 2);
+    }
+
+    /** Deletes the last segment, if {@link #prepare} would not make it again. */
+    synchronized void dropSpare(long end) throws IOException {
+        long spare = last;
+        if (spare > (end + sectors / 2) / sectors) {
+            // The log sets `needed` before it reads `last`, so it either waits for this lock or is seen here.
+            last = spare - 1;
+            if (needed < spare) {
+                Files.delete(file(spare));
+            } else {
+                last = spare;
+            }
+        }
     }
 
     @Override

@@ -2,10 +2,13 @@ package dev.meander.storage;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +27,7 @@ final class Space {
     private static final Logger LOG = LoggerFactory.getLogger(Space.class);
     private static final long MAX_RESERVE_BYTES = 512 << 20;
     private static final long MAX_BALLAST_BYTES = 64 << 20;
+    private static final int STORED_PER_BALLAST = 32;
     private static final int BALLAST_STEP_BYTES = 1 << 20;
     private static final long RETRY_NANOS = 200_000_000;
 
@@ -54,7 +58,7 @@ final class Space {
         return volume.getUsableSpace() - bytes >= reserveBytes / 2;
     }
 
-    /** Looks at the free space, and grows the ballast by a step towards the size of the data. */
+    /** Looks at the free space, and moves the ballast by a step towards a share of the data. */
     void check(long storedBytes) throws IOException {
         long free = volume.getUsableSpace();
         boolean above = free >= reserveBytes;
@@ -62,14 +66,27 @@ final class Space {
             LOG.warn("{} has {} MiB free; writes need {} MiB", volume, free >> 20, reserveBytes >> 20);
             aboveReserve = above;
         }
-        long size = ballast.toFile().length();
+        long size = ballastBytes();
+        long wanted = Math.clamp(storedBytes / STORED_PER_BALLAST, BALLAST_STEP_BYTES, MAX_BALLAST_BYTES);
         if (free < BALLAST_STEP_BYTES) {
             Files.deleteIfExists(ballast);
-        } else if (free > 2 * reserveBytes && size <= Math.min(storedBytes, MAX_BALLAST_BYTES - 1)) {
+        } else if (size > wanted + 2 * BALLAST_STEP_BYTES) {
+            try (FileChannel file = FileChannel.open(ballast, CREATE, WRITE)) {
+                file.truncate(size - BALLAST_STEP_BYTES);
+            }
+        } else if (free > 2 * reserveBytes && size < wanted) {
             // Random, because some file systems store zeros in no space.
             byte[] step = new byte[BALLAST_STEP_BYTES];
             new SplittableRandom().nextBytes(step);
             unlessFull(() -> Files.write(ballast, step, CREATE, APPEND));
+        }
+    }
+
+    private long ballastBytes() throws IOException {
+        try {
+            return Files.size(ballast);
+        } catch (NoSuchFileException deleted) {
+            return 0;
         }
     }
 

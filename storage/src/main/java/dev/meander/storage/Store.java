@@ -1,159 +1,175 @@
 package dev.meander.storage;
 
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
 
 /**
- * The checkpoint's rows, as a stack of sorted {@link Run}s. Each checkpoint adds one, and a thread of its own merges
- * them. All else happens on the caller's one thread, so no run is deleted under a read.
+ * The checkpoint's rows, as a stack of sorted {@link Run}s to which each checkpoint adds one. It is used on one thread,
+ * which never waits for a read or a merge: those run elsewhere, on runs that they hold.
  */
-final class Store implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Store.class);
-
-    /** With this many, checkpoints wait for the merge in hand. */
-    private static final int MAX_RUNS = 12 * Merge.WIDTH;
-
+final class Store {
     private static final long PAUSE_WHEN_FULL_NANOS = 10_000_000_000L;
 
-    /** The result is empty if the disk was too full. */
-    private record Merging(Merge merge, MergePace pace, CompletableFuture<Optional<Run>> result) {}
+    private record Merging(Merge merge, MergePace pace) {}
 
-    private final Path dir;
-    private final Catalog catalog;
+    private final RunFiles files;
+    private final Manifest manifest;
     private final Space space;
     private final Reporter reporter;
-    private final List<Run> runs = new ArrayList<>();
-    private final ByteBuffer checkpointBuffer = RunWriter.newBuffer();
-    private final ByteBuffer mergeBuffer = RunWriter.newBuffer();
-    private final ExecutorService mergeThread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("disk-merge").daemon().factory());
-    private long lastRun;
-    /** Unknown until the first checkpoint, which a server makes as it starts. */
-    private long liveBytes = Long.MAX_VALUE;
+    private final Workers workers;
+    private final Sweep sweep;
+    private final Scrub scrub = new Scrub(System.nanoTime());
 
-    private @Nullable Merging merging;
+    /** By the level of the result, so that small merges go on beside a large one. */
+    private final Map<Integer, Merging> merging = new HashMap<>();
+
+    private Runs runs;
+    private Consumer<Span> onDamage = span -> {};
+    private SpanSet reportedDamage = new SpanSet();
     private long nextMergeNanos = System.nanoTime();
+    private boolean scrubbing;
 
-    Store(Path dir, Catalog catalog, Space space, Reporter reporter) {
-        this.dir = dir;
-        this.catalog = catalog;
+    /** The runs are those of the manifest's latest commit. */
+    Store(
+            RunFiles files,
+            Runs runs,
+            Manifest manifest,
+            long leastSliceBytes,
+            Space space,
+            Reporter reporter,
+            Workers workers) {
+        this.files = files;
+        this.runs = runs;
+        this.manifest = manifest;
         this.space = space;
         this.reporter = reporter;
-    }
-
-    /** Opens the catalog's runs, and only then deletes what a crash left beside them. */
-    void open() throws IOException {
-        List<Long> ids = catalog.latest().runs();
-        for (long id : ids) {
-            runs.add(Run.open(dir, id));
-            lastRun = Math.max(lastRun, id);
-        }
-        List<Path> live = ids.stream().map(id -> Run.path(dir, id)).toList();
-        try (Stream<Path> files = Files.list(dir)) {
-            for (Path stray : files.filter(file -> !live.contains(file)).toList()) {
-                Files.delete(stray);
-            }
-        }
+        this.workers = workers;
+        this.sweep = new Sweep(runs, leastSliceBytes, new SplittableRandom());
     }
 
     long storedBytes() {
-        return Merge.bytes(runs);
+        return runs.bytes();
+    }
+
+    /** The listener runs on the loop. */
+    void onDamage(Consumer<Span> listener) {
+        onDamage = listener;
+        reportedDamage = new SpanSet();
+        reportDamage();
     }
 
     /** Atomic and durable. */
     void write(Changes changes, Checkpoint checkpoint) throws IOException {
-        liveBytes = changes.liveBytes();
+        sweep.estimateLive(changes.liveBytes());
         NetChanges net = NetChanges.of(changes);
+        Runs next = runs;
         if (net.touchesRows()) {
-            long id = ++lastRun;
-            space.retryWhileFull(() -> {
-                try (RunWriter out = new RunWriter(dir, id, checkpointBuffer)) {
-                    net.writeRows(out);
-                    runs.add(out.finish(0, net.erased.spans()));
+            Run run = writeRun(out -> {
+                net.writeRows(out);
+                return Optional.of(out.finish(0, net.erased.spans()));
+            });
+            next = runs.inserting(runs.list().size(), run);
+            merging.values().forEach(running -> running.pace.runAdded(run.bytes()));
+        }
+        commit(next, new Commit(manifest.latest().sequence(), checkpoint, false, List.of()), net.records);
+    }
+
+    /** One of the callbacks runs on the loop. */
+    void read(Span span, Disk.RowReader reader, Runnable done, Runnable damaged) {
+        Runs held = files.hold(runs);
+        workers.read(
+                () -> {
+                    boolean whole = held.read(span, reader, reader.salvages()).isEmpty();
+                    if (whole) {
+                        // From here, since the store's thread may be busy with a checkpoint.
+                        reporter.deliver(List.of(done));
+                    }
+                    return whole;
+                },
+                whole -> {
+                    files.release(held);
+                    if (!whole) {
+                        reportDamage();
+                        reporter.deliver(List.of(damaged));
+                    }
+                });
+    }
+
+    /** Takes the scrub's next step, unless the last one is still under way. */
+    void scrub() {
+        if (!scrubbing) {
+            scrubbing = true;
+            Runs held = files.hold(runs);
+            workers.inBackground(() -> scrub.step(held, System.nanoTime()), decayed -> {
+                scrubbing = false;
+                files.release(held);
+                reportDamage();
+                if (decayed) {
+                    sweep.demand();
                 }
             });
-            if (merging != null) {
-                merging.pace.runAdded(runs.getLast().bytes());
-            }
         }
-        commit(checkpoint, net.records);
     }
 
-    void read(Span span, Disk.RowReader reader) {
-        MergedRows rows = new MergedRows(runs, span);
-        for (PackedRow row = rows.next(); row != null; row = rows.next()) {
-            if (!row.isDeletion()) {
-                reader.row(row.key(), row.name(), row.value());
-            }
+    /** Starts the merges that are due and fit on the disk. */
+    void startMerges() throws IOException {
+        if (System.nanoTime() - nextMergeNanos < 0) {
+            return;
         }
-        reader.end();
-    }
-
-    /** Commits a merge that has ended, and starts one that is due. */
-    void tendMerges() throws IOException {
-        Merging running = merging;
-        if (running != null && (running.result.isDone() || runs.size() >= MAX_RUNS)) {
-            Optional<Run> result = reporter.await(running.result);
-            merging = null;
-            if (result.isPresent()) {
-                replace(running.merge.inputs(), result.get());
-            } else {
-                nextMergeNanos = System.nanoTime() + PAUSE_WHEN_FULL_NANOS;
-            }
+        if (sweep.isDue(runs) && space.fits(0)) {
+            Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
+            commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
+            sweep.begun();
         }
-        if (merging == null && System.nanoTime() - nextMergeNanos >= 0) {
-            for (Merge merge : Merge.due(runs, liveBytes)) {
-                if (space.fits(merge.bytes())) {
-                    start(merge);
-                    return;
-                }
+        List<Merge> due = Merge.due(runs, this::isBeingMerged);
+        if (!merging.containsKey(Run.SLICE)) {
+            sweep.nextSlice(runs).ifPresent(due::add);
+        }
+        for (Merge merge : due) {
+            if (!merging.containsKey(merge.level()) && space.fits(merge.bytes())) {
+                start(merge);
             }
         }
     }
 
-    /** The reporter has stopped by now, which ends a merge. */
-    @Override
-    public void close() throws IOException {
-        mergeThread.close();
-        if (merging != null) {
-            merging.result.getNow(Optional.empty()).ifPresent(runs::add);
-        }
-        for (Run run : runs) {
-            run.close();
-        }
+    /** Whether a merge is about to replace it. */
+    private boolean isBeingMerged(Run run) {
+        return merging.values().stream()
+                .anyMatch(running -> running.merge.level() != Run.SLICE
+                        && running.merge.inputs().list().contains(run));
     }
 
     private void start(Merge merge) {
-        long id = ++lastRun;
-        CompletableFuture<Optional<Run>> result = new CompletableFuture<>();
-        MergePace pace = new MergePace(MAX_RUNS / 4 - runs.size(), System.nanoTime());
-        merging = new Merging(merge, pace, result);
-        mergeThread.execute(() -> reporter.guard(() -> {
-            boolean written = space.unlessFull(() -> {
-                try (RunWriter out = new RunWriter(dir, id, mergeBuffer)) {
-                    result.complete(Optional.of(merge.run(out, read -> rest(pace, read))));
-                }
-            });
-            if (!written) {
-                result.complete(Optional.empty());
+        long id = files.newId();
+        // Runs pile up only behind a merge of the checkpoints' own.
+        MergePace pace = new MergePace(merge.level() == 1 ? 2 * Merge.WIDTH : Integer.MAX_VALUE, System.nanoTime());
+        merging.put(merge.level(), new Merging(merge, pace));
+        files.hold(merge.inputs());
+        List<Run> result = new ArrayList<>();
+        Space.Attempt attempt = () ->
+                files.write(id, out -> merge.run(out, read -> rest(pace, read))).ifPresent(result::add);
+        workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
+            merging.remove(merge.level());
+            for (Run run : result) {
+                Runs next = merge.level() == Run.SLICE
+                        ? runs.inserting(Sweep.top(runs), run)
+                        : runs.replacing(merge.inputs(), run);
+                commit(next, manifest.latest(), Map.of());
             }
-        }));
+            files.release(merge.inputs());
+            reportDamage();
+            nextMergeNanos = System.nanoTime() + (hadRoom ? 0 : PAUSE_WHEN_FULL_NANOS);
+            startMerges();
+        });
     }
 
     private void rest(MergePace pace, long readBytes) {
@@ -161,30 +177,41 @@ final class Store implements AutoCloseable {
         LockSupport.parkNanos(pace.restNanos(readBytes, System.nanoTime()));
     }
 
-    private void replace(List<Run> inputs, Run result) throws IOException {
-        int from = Collections.indexOfSubList(runs, inputs);
-        List<Run> slot = runs.subList(from, from + inputs.size());
-        slot.clear();
-        slot.add(result);
-        commit(catalog.latest().checkpoint(), Map.of());
-        for (Run input : inputs) {
-            DeletedFile deleted = input.delete();
-            mergeThread.execute(() -> free(deleted));
-        }
+    private Run writeRun(RunFiles.Filler filler) throws IOException {
+        long id = files.newId();
+        List<Run> result = new ArrayList<>();
+        space.retryWhileFull(() -> files.write(id, filler).ifPresent(result::add));
+        return result.getFirst();
     }
 
-    private void free(DeletedFile deleted) {
-        MergePace pace = new MergePace(1, System.nanoTime());
-        try (deleted) {
-            reporter.guard(() -> space.unlessFull(() -> deleted.shrink(() -> rest(pace, 0))));
-        } catch (IOException e) {
-            LOG.warn("a deleted run could not be closed", e);
-        }
+    /** Commits the stack, without the runs that no longer matter, as the successor of {@code previous}. */
+    private void commit(Runs stack, Commit previous, Map<Long, Optional<byte[]>> records) throws IOException {
+        List<Run> hidden = stack.hidden();
+        // The newest slice says how far the sweep is.
+        int top = Sweep.top(stack);
+        hidden.removeIf(run -> isBeingMerged(run) || stack.list().indexOf(run) == top - 1);
+        Runs next = stack.without(hidden);
+        Commit commit = previous.withRuns(next.ids());
+        space.retryWhileFull(() -> manifest.write(commit, records));
+        // A new run may be hidden from the start, and is deleted by being let go.
+        files.hold(stack);
+        files.hold(next);
+        files.release(stack);
+        files.release(runs);
+        runs = next;
+        // Keys that have been erased are news again if another block of theirs goes bad.
+        reportDamage();
     }
 
-    private void commit(Checkpoint checkpoint, Map<Long, Optional<byte[]>> records) throws IOException {
-        List<Long> ids = runs.stream().map(run -> run.id).toList();
-        Catalog.Commit commit = new Catalog.Commit(catalog.latest().sequence() + 1, checkpoint, ids);
-        space.retryWhileFull(() -> catalog.write(commit, records));
+    private void reportDamage() {
+        SpanSet damage = runs.damage();
+        List<Span> news = damage.spans().stream()
+                .filter(span -> !reportedDamage.covers(span))
+                .toList();
+        reportedDamage = damage;
+        Consumer<Span> listener = onDamage;
+        if (!news.isEmpty()) {
+            reporter.deliver(List.of(() -> news.forEach(listener)));
+        }
     }
 }

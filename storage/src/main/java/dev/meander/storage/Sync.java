@@ -1,9 +1,16 @@
 package dev.meander.storage;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /**
@@ -15,6 +22,23 @@ interface Sync {
     Sync DATA = file -> file.force(false);
 
     void sync(FileChannel file) throws IOException;
+
+    /** Writes all the bytes, and syncs them. */
+    static void write(Path path, byte[] bytes, OpenOption... options) throws IOException {
+        try (FileChannel file = FileChannel.open(path, options)) {
+            // Unlike the channel, its stream writes everything.
+            Channels.newOutputStream(file).write(bytes);
+            DATA.sync(file);
+        }
+    }
+
+    /** Gives the file these bytes, atomically and durably. */
+    static void replace(Path path, byte[] bytes) throws IOException {
+        Path unfinished = path.resolveSibling(path.getFileName() + ".tmp");
+        write(unfinished, bytes, CREATE, TRUNCATE_EXISTING, WRITE);
+        Files.move(unfinished, path, ATOMIC_MOVE);
+        directory(path.getParent());
+    }
 
     static void directory(Path dir) throws IOException {
         try (FileChannel entries = FileChannel.open(dir, READ)) {

@@ -1,14 +1,11 @@
 package dev.meander.storage;
 
-import static java.nio.file.StandardOpenOption.WRITE;
+import static dev.meander.storage.Folders.files;
+import static dev.meander.storage.Folders.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import dev.meander.geo.Span;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,9 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,9 +51,6 @@ class DamageTest {
             byte[] bytes = Files.readAllBytes(file);
             Path name = dir.relativize(file);
             tryWith(name, null);
-            if (file.getFileName().toString().matches("LOG.*|OPTIONS.*")) {
-                continue;
-            }
             for (int at = model.random.nextInt(Math.min(STRIDE, bytes.length + 1)); at < bytes.length; at += STRIDE) {
                 byte[] flipped = bytes.clone();
                 flipped[at] ^= (byte) (1 << model.random.nextInt(8));
@@ -67,40 +59,50 @@ class DamageTest {
             }
         }
         System.out.printf("%d kinds of damage detected, %d harmless%n", detected, harmless);
-        assertThat(detected).isGreaterThan(harmless);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"MANIFEST-.*", ".*[.]log"})
-    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aFlippedRecordTypeDoesNotHangRocksDb(String pattern) throws IOException {
-        try (Driver driver = new Driver(dir, Driver.SMALL)) {
-            driver.checkpoint(model.changes(3));
-            driver.checkpoint(model.changes(3));
-        }
-        Path file = files(dir.resolve("data/catalog")).stream()
-                .filter(candidate -> candidate.getFileName().toString().matches(pattern))
-                .findAny()
-                .orElseThrow();
-        byte[] bytes = Files.readAllBytes(file);
-        int secondRecord = 7 + (bytes[4] & 0xFF) + 256 * bytes[5];
-        bytes[secondRecord + 6] ^= 4;
-        Files.write(file, bytes);
-        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL))
-                .isInstanceOf(DamagedDiskException.class)
-                .hasMessageContaining("impossible type");
+        assertThat(detected).isPositive();
     }
 
     @Test
-    void aCatalogThatLostItsLatestCheckpointIsDamaged() throws IOException {
+    void eitherCopyOfTheManifestIsEnough() throws IOException {
+        for (String name : List.of("a", "b", "a")) {
+            try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                model.checkRecovery(driver);
+                driver.checkpoint(model.changes(100));
+            }
+            Folders.flipBit(dir.resolve("data/manifest").resolve(name), 20);
+        }
+        Folders.flipBit(dir.resolve("data/manifest/b"), 20);
+        assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).isInstanceOf(DamagedDiskException.class);
+    }
+
+    @Test
+    void aBadEndOfTheLogIsCutAndStaysInDoubtUntilACheckpoint() throws IOException {
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            driver.append(model.batch(10));
+            driver.append(new byte[10]);
+        }
+        Folders.flipBit(dir.resolve(FIRST_SEGMENT), Sector.PAGE_BYTES + 30);
+        for (int life = 0; life < 3; life++) {
+            try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+                model.checkRecovery(driver);
+                assertThat(driver.recovered.doubtfulTail()).isEqualTo(life < 2);
+                if (life == 1) {
+                    driver.checkpoint(model.changes(1));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aManifestThatLostItsLatestCheckpointIsDamaged() throws IOException {
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             driver.checkpoint(model.changes(10));
         }
-        mirror(dir.resolve("data/catalog"), copy);
+        mirror(dir.resolve("data/manifest"), copy);
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             driver.checkpoint(model.changes(10));
         }
-        mirror(copy, dir.resolve("data/catalog"));
+        mirror(copy, dir.resolve("data/manifest"));
         assertThatThrownBy(() -> new Driver(dir, Segments.Medium.STANDARD))
                 .isInstanceOf(DamagedDiskException.class)
                 .hasMessageContaining("checkpoint 2 was durable");
@@ -109,7 +111,7 @@ class DamageTest {
 
     /** A link to itself fails as a file does that the user may not read, and does so for root too. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "format", "log", "log/0000000000.log", "runs", "runs/1.run", "catalog"})
+    @ValueSource(strings = {"", "format", "log", "log/0000000000.log", "runs", "runs/1.run", "manifest", "manifest/b"})
     void aFileThatIsMissingOrCannotBeReadIsNoDamage(String name) throws IOException {
         try (Driver driver = new Driver(dir, Driver.SMALL)) {
             driver.checkpoint(model.changes(100));
@@ -126,18 +128,6 @@ class DamageTest {
         Files.move(away, file);
         try (Driver driver = new Driver(dir, Driver.SMALL)) {
             model.checkRecovery(driver);
-        }
-    }
-
-    @Test
-    void damageFoundWhileRunningStopsTheDiskForGood() throws IOException {
-        try (Driver driver = new Driver(dir, Driver.SMALL)) {
-            driver.checkpoint(model.changes(100));
-            try (FileChannel run = FileChannel.open(dir.resolve("data/runs/1.run"), WRITE)) {
-                run.write(Sector.blanks(1), 10);
-            }
-            assertThatThrownBy(() -> driver.read(Span.ALL)).isInstanceOf(DamagedDiskException.class);
-            assertThatThrownBy(() -> driver.append(new byte[1])).isInstanceOf(DamagedDiskException.class);
         }
     }
 
@@ -165,7 +155,7 @@ class DamageTest {
     void aFailedSyncStopsTheDiskAndIsNoDamage() throws IOException {
         AtomicBoolean failOnce = new AtomicBoolean();
         AtomicInteger acknowledged = new AtomicInteger();
-        Segments.Medium flaky = new Segments.Medium(8, file -> {
+        Segments.Medium flaky = new Segments.Medium(16, 1 << 20, file -> {
             if (failOnce.getAndSet(false)) {
                 throw new IOException("Input/output error");
             }
@@ -198,7 +188,7 @@ class DamageTest {
         assertThat(segment.toFile().setLastModified(0)).isTrue();
         AtomicBoolean syncedAfterWrite = new AtomicBoolean();
         Sync watch = file -> syncedAfterWrite.set(segment.toFile().lastModified() > 0);
-        try (Driver driver = new Driver(dir, new Segments.Medium(8, watch))) {
+        try (Driver driver = new Driver(dir, new Segments.Medium(16, 1 << 20, watch))) {
             assertThat(syncedAfterWrite).isTrue();
             model.checkRecovery(driver);
         }
@@ -212,6 +202,10 @@ class DamageTest {
             Files.write(copy.resolve(name), content);
         }
         try (Driver driver = new Driver(copy, Driver.SMALL)) {
+            if (driver.recovered.doubtfulTail()) {
+                detected++;
+                return;
+            }
             model.checkRecovery(driver);
             harmless++;
         } catch (DamagedDiskException expected) {
@@ -220,21 +214,6 @@ class DamageTest {
             detected++;
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(name + " with " + (content == null ? "no" : content.length) + " bytes", e);
-        }
-    }
-
-    private static List<Path> files(Path root) throws IOException {
-        try (Stream<Path> all = Files.walk(root)) {
-            return all.filter(Files::isRegularFile).sorted().toList();
-        }
-    }
-
-    private static void mirror(Path from, Path to) throws IOException {
-        MoreFiles.deleteDirectoryContents(Files.createDirectories(to), RecursiveDeleteOption.ALLOW_INSECURE);
-        for (Path file : files(from)) {
-            Path target = to.resolve(from.relativize(file));
-            Files.createDirectories(target.getParent());
-            Files.copy(file, target);
         }
     }
 }

@@ -15,17 +15,19 @@ import java.util.function.Consumer;
 
 /** A disk whose loop is the test's own thread. */
 final class Driver implements AutoCloseable {
-    /** Tiny segments, so that a few batches cross and recycle them. */
-    static final Segments.Medium SMALL = new Segments.Medium(8, Sync.DATA);
+    /** Tiny segments, so that a few batches cross and recycle them, and tiny slices. */
+    static final Segments.Medium SMALL = new Segments.Medium(16, 64 << 10, Sync.DATA);
 
     final FileDisk disk;
     final Disk.Recovered recovered;
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    final List<Span> damage = new ArrayList<>();
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
     Driver(Path dir, Segments.Medium medium) throws IOException {
         disk = FileDisk.open(dir, tasks::add, failures::add, medium);
         recovered = disk.recover();
+        disk.onDamage(damage::add);
     }
 
     void append(byte[] batch) {
@@ -38,9 +40,16 @@ final class Driver implements AutoCloseable {
 
     List<String> read(Span span) {
         List<String> rows = new ArrayList<>();
-        await(done ->
-                disk.read(span, (key, name, value) -> rows.add(Model.describe(key, name, value)), r -> done.run()));
+        await(done -> disk.read(
+                span,
+                (key, name, value) -> rows.add(Model.describe(key, name, value)),
+                r -> done.run(),
+                Driver::damaged));
         return rows;
+    }
+
+    static void damaged() {
+        throw new DamagedDiskException("a read met a bad block");
     }
 
     /** Throws the disk's failure, if that comes first. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -61,13 +62,14 @@ class FileDiskTest {
                     driver.disk.read(
                             Span.ALL,
                             (key, name, value) -> rows.add(Model.describe(key, name, value)),
-                            reader -> read.add(rows));
+                            reader -> read.add(rows),
+                            Driver::damaged);
                 }
             }
             driver.runUntil(() -> synced.size() == 205 && read.size() == 20, Duration.ofSeconds(60));
         }
         assertThat(synced).isEqualTo(LongStream.rangeClosed(1, 205).boxed().toList());
-        assertThat(read).isEqualTo(expected);
+        assertThat(read).containsExactlyInAnyOrderElementsOf(expected);
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             model.checkRecovery(driver);
         }
@@ -101,21 +103,59 @@ class FileDiskTest {
     }
 
     @Test
-    void aStoreThatOnlyGrowsIsNotRewrittenUntilHalfOfItIsDead() throws IOException {
+    void aStoreThatOnlyGrowsIsNotRewrittenButDeadRowsGiveTheirSpaceBack() throws IOException {
         File runs = dir.resolve("data/runs").toFile();
-        try (Driver driver = new Driver(dir, Driver.SMALL)) {
-            for (int i = 0; i < 14; i++) {
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            for (int i = 0; i < 10; i++) {
                 Changes changes = new Changes();
-                changes.putRow(new Key(i % 6, 0), new byte[1], new byte[4 << 20]);
-                int live = Math.min(i + 1, 6);
-                changes.estimateLive(live, live * (4L << 20));
-                driver.checkpoint(changes);
-                if (i == 10) {
-                    assertThat(driver.runUntil(() -> runs.list().length != 11, Duration.ofSeconds(1)))
-                            .isFalse();
+                for (int row = 0; row < 400; row++) {
+                    changes.putRow(new Key(10L * row + i, 0), new byte[1], new byte[10_000]);
                 }
+                changes.estimateLive(400L * (i + 1), 4_000_000L * (i + 1));
+                driver.checkpoint(changes);
             }
-            assertThat(driver.runUntil(() -> runs.list().length <= 3, Duration.ofSeconds(20)))
+            assertThat(driver.runUntil(() -> runs.list().length != 10, Duration.ofSeconds(1)))
+                    .isFalse();
+
+            // Deletions are small beside the rows that they kill.
+            Changes deletions = new Changes();
+            LongStream.range(0, 4000)
+                    .filter(cell -> cell % 3 != 0)
+                    .forEach(cell -> deletions.deleteRow(new Key(cell, 0), new byte[1]));
+            deletions.estimateLive(1334, 13_340_000);
+            driver.checkpoint(deletions);
+            BooleanSupplier freed =
+                    () -> Stream.of(runs.listFiles()).mapToLong(File::length).sum() < 13_500_000;
+            assertThat(driver.runUntil(freed, Duration.ofSeconds(20))).isTrue();
+            assertThat(driver.read(Span.ALL)).hasSize(1334);
+        }
+    }
+
+    @Test
+    void aSlowReadHoldsUpNeitherCheckpointsNorOtherReadsAndKeepsItsRuns() throws IOException {
+        Model model = new Model(6);
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            driver.checkpoint(model.changes(5000));
+            List<String> expected = model.rows(Span.ALL);
+            List<String> slow = new ArrayList<>();
+            CompletableFuture<Void> resume = new CompletableFuture<>();
+            CompletableFuture<Void> ended = new CompletableFuture<>();
+            Disk.RowReader reader = (key, name, value) -> {
+                resume.join();
+                slow.add(Model.describe(key, name, value));
+            };
+            driver.disk.read(Span.ALL, reader, _ -> ended.complete(null), Driver::damaged);
+            try {
+                for (int i = 0; i < 100; i++) {
+                    driver.checkpoint(model.changes(500));
+                }
+                assertThat(driver.read(Span.ALL)).isEqualTo(model.rows(Span.ALL));
+            } finally {
+                resume.complete(null);
+            }
+            assertThat(driver.runUntil(ended::isDone, Duration.ofSeconds(20))).isTrue();
+            assertThat(slow).isEqualTo(expected);
+            assertThat(driver.runUntil(() -> Files.notExists(dir.resolve("data/runs/1.run")), Duration.ofSeconds(20)))
                     .isTrue();
         }
     }
@@ -169,10 +209,10 @@ class FileDiskTest {
     @Test
     void anotherFormatVersionIsRefusedAndNotCalledDamage() throws IOException {
         new Driver(dir, Driver.SMALL).close();
-        Files.writeString(dir.resolve("data/format"), DataFolder.formatLine(2));
+        Files.writeString(dir.resolve("data/format"), DataFolder.formatLine(3));
         assertThatThrownBy(() -> new Driver(dir, Driver.SMALL))
                 .isInstanceOf(IOException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 
     @Test

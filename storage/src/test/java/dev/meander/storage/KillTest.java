@@ -34,7 +34,6 @@ class KillTest {
             Process child = new ProcessBuilder(
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
-                            "--enable-native-access=ALL-UNNAMED",
                             "-Djava.io.tmpdir=" + temp,
                             "-cp",
                             System.getProperty("java.class.path"),
@@ -53,8 +52,8 @@ class KillTest {
             }
             try (Driver driver = new Driver(data, Driver.SMALL)) {
                 List<Long> numbers = new ArrayList<>();
-                driver.await(done ->
-                        driver.disk.read(Span.ALL, (key, name, value) -> numbers.add(key.cell()), r -> done.run()));
+                driver.await(done -> driver.disk.read(
+                        Span.ALL, (key, name, value) -> numbers.add(key.cell()), r -> done.run(), Driver::damaged));
                 assertThat(numbers)
                         .hasSize((int) number(driver.recovered.records().getOrDefault(0L, new byte[8])));
                 driver.recovered.batches().forEach(batch -> numbers.add(number(batch)));
@@ -65,7 +64,6 @@ class KillTest {
             }
         }
         assertThat(temp).isEmptyDirectory();
-        assertThat(data).isDirectoryNotContaining("glob:**rocksdbjni*");
     }
 
     public static void main(String[] args) throws IOException {

@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import dev.meander.fuzzer.Fuzzer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 public class LogFuzzTest {
-    private static final int SECTORS = 16;
+    private static final int SECTORS = 40;
 
     @Test
     void survivesFuzzing(@TempDir Path dir) throws Exception {
@@ -40,15 +41,18 @@ public class LogFuzzTest {
                 Sector.seal(sectors, at, sector - (long) data.consumeInt(-1, 1), sectors.getInt(at + 12));
             }
         }
-        List<byte[]> read;
+        LogReader.Contents contents;
         try {
-            read = MemoryLog.read(log.copy()).batches();
-        } catch (DamagedDiskException expected) {
+            contents = MemoryLog.read(log.copy());
+        } catch (DamagedDiskException | NoSuchFileException expected) {
             return;
         }
+        List<byte[]> read = contents.batches();
         assertThat(read.stream().mapToInt(batch -> batch.length + 4).sum()).isLessThan(sectors.capacity());
         if (!forged) {
-            assertThat(read.toArray()).isEqualTo(written.toArray());
+            assertThat(read.toArray())
+                    .isEqualTo(written.subList(0, contents.doubtful() ? read.size() : written.size())
+                            .toArray());
         }
     }
 }

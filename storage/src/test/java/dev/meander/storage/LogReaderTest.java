@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class LogReaderTest {
     private final Model model = new Model(1);
-    private final MemoryLog log = new MemoryLog(24);
+    private final MemoryLog log = new MemoryLog(32);
     private byte[] beforeLastGroup;
     private int lastGroup;
     private int end;
@@ -26,7 +26,7 @@ class LogReaderTest {
 
     @Test
     void batchesOfEveryLengthAroundASectorComeBack() throws IOException {
-        MemoryLog longer = new MemoryLog(4000);
+        MemoryLog longer = new MemoryLog(10_000);
         model.batches.clear();
         for (int length = 0; length < 1100; length++) {
             longer.write(List.of(model.batch(length)));
@@ -36,22 +36,33 @@ class LogReaderTest {
     }
 
     @Test
-    void aFlipOfAnySyncedBitIsDamageEvenInTheLastGroup() {
+    void aFlippedBitIsDamageBeforeTheLastGroupAndPutsThatOneInDoubt() throws IOException {
         byte[] bytes = log.copy();
         for (int bit = 0; bit < end * Sector.BYTES * 8; bit++) {
             bytes[bit / 8] ^= (byte) (1 << bit % 8);
-            assertThrows(DamagedDiskException.class, () -> MemoryLog.read(bytes));
+            if (bit < lastGroup * Sector.BYTES * 8) {
+                assertThrows(DamagedDiskException.class, () -> MemoryLog.read(bytes));
+            } else {
+                LogReader.Contents contents = MemoryLog.read(bytes);
+                assertThat(contents.doubtful()).isTrue();
+                assertThat(contents.end()).isEqualTo(lastGroup);
+            }
             bytes[bit / 8] ^= (byte) (1 << bit % 8);
         }
     }
 
     @Test
-    void aCutAtAnySyncedOffsetIsDamage() {
+    void zerosFromAnySyncedOffsetOnPutTheEndInDoubt() throws IOException {
+        byte[] whole = log.copy();
         for (int length = 0; length <= end * Sector.BYTES; length++) {
-            byte[] cut = Arrays.copyOf(log.copy(), length);
-            assertThrows(DamagedDiskException.class, () -> MemoryLog.read(cut));
-            assertThrows(DamagedDiskException.class, () -> MemoryLog.read(Arrays.copyOf(cut, 24 * Sector.BYTES)));
+            byte[] cut = Arrays.copyOf(Arrays.copyOf(whole, length), whole.length);
+            assertThat(MemoryLog.read(cut).doubtful()).isTrue();
         }
+    }
+
+    @Test
+    void noTwoGroupsShareAPage() {
+        assertThat(lastGroup * Sector.BYTES).isEqualTo(2 * Sector.PAGE_BYTES);
     }
 
     @Test
@@ -68,6 +79,7 @@ class LogReaderTest {
             }
             LogReader.Contents contents = MemoryLog.read(torn);
             assertThat(contents.batches()).containsExactlyElementsOf(model.batches.subList(0, 3));
+            assertThat(contents.doubtful()).isFalse();
             assertThat(contents.tornEnd()).isEqualTo(lastGroup + 32 - Integer.numberOfLeadingZeros(written));
         }
     }

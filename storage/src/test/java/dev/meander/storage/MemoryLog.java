@@ -2,7 +2,6 @@ package dev.meander.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
 /** A log in an array, written and read by the real encoder and decoder. */
@@ -18,12 +17,9 @@ final class MemoryLog {
 
     static LogReader.Contents read(byte[] log) throws IOException {
         return LogReader.read(
-                position -> position * Sector.BYTES >= Math.max(log.length, 24 * Sector.BYTES)
+                position -> (position + 1) * Sector.BYTES > log.length
                         ? null
-                        : ByteBuffer.wrap(Arrays.copyOfRange(
-                                log,
-                                Math.min(log.length, (int) position * Sector.BYTES),
-                                Math.min(log.length, (int) position * Sector.BYTES) + Sector.BYTES)),
+                        : ByteBuffer.wrap(log).slice((int) position * Sector.BYTES, Sector.BYTES),
                 0);
     }
 

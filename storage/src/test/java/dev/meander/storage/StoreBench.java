@@ -63,6 +63,8 @@ final class StoreBench {
             for (int end = Math.min(count, done + perCheckpoint); done < end; done++) {
                 change(changes, move ? random.nextInt(cells.length) : done, move);
             }
+            long items = move ? cells.length : done;
+            changes.estimateLive(2 * items, items * (2 * 18 + GROUND_VALUE.length + HOME_VALUE.length - 2 * 24));
             long start = System.nanoTime();
             driver.checkpoint(changes);
             slowest = Math.max(slowest, System.nanoTime() - start);
@@ -88,7 +90,8 @@ final class StoreBench {
     private static void load(Driver driver, String title, Span span) {
         long[] rows = {0};
         long start = System.nanoTime();
-        driver.await(done -> driver.disk.read(span, (key, name, value) -> rows[0]++, reader -> done.run()));
+        driver.await(
+                done -> driver.disk.read(span, (key, name, value) -> rows[0]++, reader -> done.run(), Driver::damaged));
         System.out.printf("%s: %d rows in %.0f ms%n", title, rows[0], (System.nanoTime() - start) / 1e6);
     }
 

@@ -24,9 +24,9 @@ public final class Folders {
         }
     }
 
-    /** Harms every file of the log, the runs or the catalog in one way, and says how. */
+    /** Harms every file of the log, the runs or the manifest in one way, and says how. */
     static String damage(Path folder, RandomGenerator random) throws IOException {
-        String part = List.of("log", "runs", "catalog").get(random.nextInt(3));
+        String part = List.of("log", "runs", "manifest").get(random.nextInt(3));
         String harm = List.of("flipped bits", "cut files").get(random.nextInt(2));
         for (Path path : walk(folder.resolve("data").resolve(part))) {
             if (!Files.isRegularFile(path) || Files.size(path) == 0) {

@@ -200,7 +200,8 @@ public final class Nemesis {
         rig.kill(List.of(server));
         String harm = Folders.damage(rig.cluster.folder(server), random);
         rig.start(List.of(server));
-        expectRebuild(server, "a server with damaged files was rebuilt");
+        // It is repaired in place if only rows or the log's end are hit, and otherwise comes back as a new server.
+        ids.remove(server);
         return server + ", " + harm;
     }
 

@@ -2,6 +2,7 @@ package dev.meander.sim.world;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import java.util.ArrayList;
@@ -38,12 +39,40 @@ public final class DiskImage implements Changes.Target {
 
     long lastBatch;
 
+    /** The keys of blocks that fail their checksum, until they are erased. */
+    final SpanSet badBlocks = new SpanSet();
+
+    private boolean doubtfulTail;
+
     public DiskImage copy() {
         DiskImage copy = copyRows(Span.ALL);
         copy.records.putAll(records);
         copy.batches.addAll(batches);
         copy.lastBatch = lastBatch;
+        copy.doubtfulTail = doubtfulTail;
         return copy;
+    }
+
+    /** The span's rows are lost, and reading them fails. See also {@link SimDisk.Drive#damage}. */
+    public void damage(Span span) {
+        rows(span).clear();
+        badBlocks.add(span);
+    }
+
+    public boolean isDamaged(Span span) {
+        return badBlocks.overlaps(span);
+    }
+
+    /**
+     * Only while no process uses it. The log's end fails its checksum: a write that was never synced, or with
+     * {@code synced} the last one that was, unless a checkpoint has retired that.
+     */
+    public void tearLogTail(boolean synced) {
+        doubtfulTail = true;
+        if (synced && !batches.isEmpty()) {
+            batches.removeLast();
+            lastBatch--;
+        }
     }
 
     public SortedMap<RowId, byte[]> rows(Span span) {
@@ -55,12 +84,13 @@ public final class DiskImage implements Changes.Target {
     }
 
     Disk.Recovered recovered() {
-        return new Disk.Recovered(new TreeMap<>(records), new ArrayList<>(batches));
+        return new Disk.Recovered(new TreeMap<>(records), new ArrayList<>(batches), doubtfulTail);
     }
 
     DiskImage copyRows(Span span) {
         DiskImage copy = new DiskImage();
         copy.rows.putAll(rows(span));
+        badBlocks.spans().forEach(copy.badBlocks::add);
         return copy;
     }
 
@@ -73,6 +103,7 @@ public final class DiskImage implements Changes.Target {
 
     void checkpoint(Changes changes, long retiredBatch) {
         changes.replay(this);
+        doubtfulTail = false;
         lastBatch = Math.max(lastBatch, retiredBatch);
         batches.subList(0, batches.size() - (int) (lastBatch - retiredBatch)).clear();
     }
@@ -89,6 +120,7 @@ public final class DiskImage implements Changes.Target {
 
     @Override
     public void deleteRows(Span span) {
+        badBlocks.remove(span);
         rows(span).clear();
     }
 

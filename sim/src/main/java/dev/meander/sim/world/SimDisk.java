@@ -27,6 +27,16 @@ public final class SimDisk implements Disk {
         public int nearlyFull;
         /** No write succeeds while this is positive. */
         public int full;
+        /** How long the scrub takes to find a bad block. */
+        public long scrubNanos = 2000 * MILLIS;
+
+        private Runnable scrub = () -> {};
+
+        /** As {@link DiskImage#damage}, also while a process runs. */
+        public void damage(Span span) {
+            image.damage(span);
+            scrub.run();
+        }
 
         /** Only while no process uses it. */
         public void setAside() {
@@ -91,6 +101,7 @@ public final class SimDisk implements Disk {
     private long synced;
     private long lastRead;
     private boolean failed;
+    private Consumer<Span> onDamage = span -> {};
 
     public SimDisk(SimLoop loop, Drive drive) {
         this.loop = loop;
@@ -129,17 +140,46 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public <T extends RowReader> void read(Span span, T reader, Consumer<T> done) {
-        DiskImage view = image.copyRows(span);
-        List.copyOf(unwritten).forEach(changes -> changes.replay(view));
+    public <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
+        DiskImage view = view(span);
         lastRead = Math.max(lastRead, world.now() + 2 * duration() + drive.readNanos);
         loop.at(lastRead, () -> {
-            if (!failed) {
+            if (failed) {
+                return;
+            }
+            if (!view.isDamaged(span) || reader.salvages()) {
                 view.rows(span).forEach((row, value) -> reader.row(row.key, row.name, value));
                 reader.end();
+            }
+            if (view.isDamaged(span)) {
+                reportDamage();
+                damaged.run();
+            } else {
                 done.accept(reader);
             }
         });
+    }
+
+    @Override
+    public void onDamage(Consumer<Span> listener) {
+        onDamage = listener;
+        drive.scrub = () -> loop.at(world.now() + drive.scrubNanos, this::reportDamage);
+        if (image.isDamaged(Span.ALL)) {
+            drive.scrub.run();
+        }
+    }
+
+    /** As on a real disk, the report may cross a checkpoint that erases the keys. */
+    private void reportDamage() {
+        if (!failed) {
+            image.badBlocks.spans().forEach(onDamage);
+        }
+    }
+
+    private DiskImage view(Span span) {
+        DiskImage view = image.copyRows(span);
+        List.copyOf(unwritten).forEach(changes -> changes.replay(view));
+        return view;
     }
 
     @Override

@@ -1,0 +1,119 @@
+package dev.meander.storage;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * The lives of the runs' files. A run is held by the committed stack, and by each read or merge that uses it; its file
+ * is deleted when the last lets go. Only {@link #write} may be called from another thread than the store's.
+ */
+final class RunFiles {
+    interface Filler {
+        /** Empty if it gives up. */
+        Optional<Run> fill(RunWriter out) throws IOException;
+    }
+
+    private final Path dir;
+    private final Space space;
+    private final Reporter reporter;
+    private final Workers workers;
+    private final Multiset<Run> holds = HashMultiset.create();
+    private final Set<Run> open = ConcurrentHashMap.newKeySet();
+    private final Queue<ByteBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
+
+    /** The first is being freed. */
+    private final Queue<Run> unheld = new ArrayDeque<>();
+
+    private long lastId;
+
+    /** Takes over the committed runs. */
+    RunFiles(Path dir, Runs committed, Space space, Reporter reporter, Workers workers) {
+        this.dir = dir;
+        this.space = space;
+        this.reporter = reporter;
+        this.workers = workers;
+        lastId = committed.ids().stream().max(Long::compare).orElse(0L);
+        open.addAll(committed.list());
+        hold(committed);
+    }
+
+    /** Deletes what a crash has left beside the committed runs. The commit must be known to be durable. */
+    void deleteStrays() throws IOException {
+        List<Path> live = open.stream().map(run -> Run.path(dir, run.id)).toList();
+        try (Stream<Path> files = Files.list(dir)) {
+            for (Path stray : files.filter(file -> !live.contains(file)).toList()) {
+                Files.delete(stray);
+            }
+        }
+    }
+
+    long newId() {
+        return ++lastId;
+    }
+
+    /** The run, if there is one, is durable. May be repeated after a failure. */
+    Optional<Run> write(long id, Filler filler) throws IOException {
+        ByteBuffer buffer = Optional.ofNullable(spareBuffers.poll()).orElseGet(RunWriter::newBuffer);
+        try (RunWriter out = new RunWriter(dir, id, buffer)) {
+            Optional<Run> run = filler.fill(out);
+            run.ifPresent(open::add);
+            return run;
+        } finally {
+            spareBuffers.add(buffer);
+        }
+    }
+
+    Runs hold(Runs runs) {
+        holds.addAll(runs.list());
+        return runs;
+    }
+
+    void release(Runs runs) {
+        for (Run run : runs.list()) {
+            if (holds.remove(run, 1) == 1) {
+                unheld.add(run);
+                if (unheld.size() == 1) {
+                    freeNext();
+                }
+            }
+        }
+    }
+
+    /** No other thread runs by now. */
+    void close() throws IOException {
+        new Runs(List.copyOf(open)).close();
+    }
+
+    private void freeNext() {
+        Run run = unheld.peek();
+        if (run != null) {
+            workers.inBackground(() -> space.unlessFull(() -> free(run)), _ -> {
+                open.remove(unheld.remove());
+                freeNext();
+            });
+        }
+    }
+
+    private void free(Run run) throws IOException {
+        MergePace pace = new MergePace(1, System.nanoTime());
+        try (DeletedFile deleted = run.delete()) {
+            deleted.shrink(() -> {
+                reporter.checkRunning();
+                LockSupport.parkNanos(pace.restNanos(0, System.nanoTime()));
+            });
+        }
+    }
+}

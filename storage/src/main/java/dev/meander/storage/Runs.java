@@ -1,0 +1,119 @@
+package dev.meander.storage;
+
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The stack of runs at one moment, from oldest to newest. A run's rows are <em>visible</em> at the keys that no newer
+ * run has erased; elsewhere they are never read, so damage to them does not matter.
+ */
+record Runs(List<Run> list) {
+    Runs {
+        list = List.copyOf(list);
+    }
+
+    static Runs open(Path dir, List<Long> ids, boolean salvage) throws IOException {
+        List<Run> runs = new ArrayList<>();
+        try {
+            for (long id : ids) {
+                runs.add(salvage && !Presence.exists(Run.path(dir, id)) ? Run.missing(dir, id) : Run.open(dir, id));
+            }
+        } catch (IOException | RuntimeException e) {
+            new Runs(runs).close();
+            throw e;
+        }
+        return new Runs(runs);
+    }
+
+    List<Long> ids() {
+        return list.stream().map(run -> run.id).toList();
+    }
+
+    long bytes() {
+        return list.stream().mapToLong(Run::bytes).sum();
+    }
+
+    Runs between(int from, int to) {
+        return new Runs(list.subList(from, to));
+    }
+
+    Runs inserting(int at, Run run) {
+        List<Run> next = new ArrayList<>(list);
+        next.add(at, run);
+        return new Runs(next);
+    }
+
+    Runs replacing(Runs neighbours, Run run) {
+        return inserting(Collections.indexOfSubList(list, neighbours.list), run).without(neighbours.list);
+    }
+
+    Runs without(List<Run> gone) {
+        return new Runs(list.stream().filter(run -> !gone.contains(run)).toList());
+    }
+
+    /** The keys of the span that no run from this index on has erased. */
+    SpanSet visibleBelow(int index, Span span) {
+        SpanSet visible = new SpanSet(List.of(span));
+        list.subList(index, list.size()).forEach(run -> run.erased.forEach(visible::remove));
+        return visible;
+    }
+
+    /** The runs whose loss would change no read. */
+    List<Run> hidden() {
+        List<Run> hidden = new ArrayList<>();
+        SpanSet erased = new SpanSet();
+        for (Run run : list.reversed()) {
+            if ((run.blocks() == 0 || erased.covers(run.extent()))
+                    && run.erased.stream().allMatch(erased::covers)) {
+                hidden.add(run);
+            }
+            run.erased.forEach(erased::add);
+        }
+        return hidden;
+    }
+
+    /** The keys at which a block of the run at this index is visible, and known to have failed its checksum. */
+    SpanSet damageOf(int index) {
+        SpanSet damage = list.get(index).damage();
+        if (!damage.isEmpty()) {
+            list.subList(index + 1, list.size()).forEach(run -> run.erased.forEach(damage::remove));
+        }
+        return damage;
+    }
+
+    SpanSet damage() {
+        SpanSet damage = new SpanSet();
+        for (int i = 0; i < list.size(); i++) {
+            damageOf(i).spans().forEach(damage::add);
+        }
+        return damage;
+    }
+
+    /**
+     * Returns the spans of the bad blocks that it met. Unless it is to {@code salvage}, it stops at the first, having
+     * given no row that the block may have overridden.
+     */
+    List<Span> read(Span span, Disk.RowReader reader, boolean salvage) {
+        MergedRows rows = new MergedRows(list, new SpanSet(List.of(span)));
+        for (PackedRow row = rows.next(); row != null && (salvage || rows.isWhole()); row = rows.next()) {
+            if (!row.isDeletion()) {
+                reader.row(row.key(), row.name(), row.value());
+            }
+        }
+        if (salvage || rows.isWhole()) {
+            reader.end();
+        }
+        return rows.lost();
+    }
+
+    void close() throws IOException {
+        for (Run run : list) {
+            run.close();
+        }
+    }
+}

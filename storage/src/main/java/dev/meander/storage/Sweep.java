@@ -1,0 +1,123 @@
+package dev.meander.storage;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * Gives back the space of dead rows, by writing all live ones anew in key order, a <em>slice</em> at a time. A slice is
+ * a run that erases its span in all older ones, so the slices of the last sweep go as this one passes them, and it needs
+ * little room of its own.
+ *
+ * <p>A sweep begins by putting a slice without rows or span on top of the stack. Each later slice is made from the runs
+ * up to the newest slice, and goes just above that. So the stack itself says how far a sweep is, and a restart goes on
+ * from there.
+ */
+final class Sweep {
+    /**
+     * A sweep is due when the dead rows reach a share of the live ones, which is drawn between these for each sweep.
+     * Replicas get the same writes, and would otherwise all slow down at the same moment.
+     */
+    private static final double LEAST_SHARE = 0.2;
+
+    private static final double MOST_SHARE = 0.35;
+
+    private static final int SLICES = 32;
+    private static final long MOST_SLICE_BYTES = 256 << 20;
+
+    private final RandomGenerator random;
+    private final long leastSliceBytes;
+    private double share;
+
+    /** The server's estimate. Unknown until the first checkpoint, which a server makes as it starts. */
+    private long liveBytes = Long.MAX_VALUE;
+
+    private long liveBytesWhenBegun;
+    private boolean demanded;
+
+    Sweep(Runs runs, long leastSliceBytes, RandomGenerator random) {
+        this.random = random;
+        this.leastSliceBytes = leastSliceBytes;
+        this.share = random.nextDouble(LEAST_SHARE, MOST_SHARE);
+        this.liveBytesWhenBegun = runs.between(0, top(runs)).bytes();
+    }
+
+    /** The index just above the newest slice, or 0. */
+    static int top(Runs runs) {
+        int top = runs.list().size();
+        while (top > 0 && runs.list().get(top - 1).level != Run.SLICE) {
+            top--;
+        }
+        return top;
+    }
+
+    void estimateLive(long bytes) {
+        liveBytes = bytes;
+    }
+
+    /** Has every run written anew, however few rows are dead. */
+    void demand() {
+        demanded = true;
+    }
+
+    boolean isDue(Runs runs) {
+        if (position(runs).isBefore(Key.END)) {
+            return false;
+        }
+        // The estimate leaves out notes and receipts. The second bound keeps them from being swept over and over.
+        long added = runs.between(top(runs), runs.list().size()).bytes();
+        long dead = Math.min(runs.bytes() - liveBytes, added + Math.max(0, liveBytesWhenBegun - liveBytes));
+        return demanded || dead >= Math.max(leastSliceBytes / 4.0, share * (runs.bytes() - dead));
+    }
+
+    void begun() {
+        demanded = false;
+        share = random.nextDouble(LEAST_SHARE, MOST_SHARE);
+        liveBytesWhenBegun = liveBytes == Long.MAX_VALUE ? liveBytesWhenBegun : liveBytes;
+    }
+
+    /** Empty between sweeps, and while a bad block in the way has yet to be erased. */
+    Optional<Merge> nextSlice(Runs runs) {
+        Key start = position(runs);
+        if (!start.isBefore(Key.END)) {
+            return Optional.empty();
+        }
+        int top = top(runs);
+        Span span = new Span(start, sliceEnd(runs.between(0, top), start));
+        for (int i = 0; i < top; i++) {
+            if (runs.damageOf(i).overlaps(span)) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(Merge.of(runs, 0, top, span, Run.SLICE));
+    }
+
+    /** Where the next slice starts; the end of all keys between sweeps. */
+    private static Key position(Runs runs) {
+        int top = top(runs);
+        if (top == 0) {
+            return Key.END;
+        }
+        List<Span> swept = runs.list().get(top - 1).erased;
+        return swept.isEmpty() ? Key.FIRST : swept.getFirst().end();
+    }
+
+    /** The first cell at which the inputs come to a slice's size. */
+    private Key sliceEnd(Runs inputs, Key start) {
+        long wanted = Math.clamp(inputs.bytes() / SLICES, leastSliceBytes, MOST_SLICE_BYTES);
+        long low = start.cell() + 1;
+        long high = Key.END.cell();
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            Span span = new Span(start, new Key(middle, 0));
+            if (inputs.list().stream().mapToLong(run -> run.bytesIn(span)).sum() < wanted) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return new Key(low, 0);
+    }
+}

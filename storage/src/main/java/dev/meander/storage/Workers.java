@@ -1,0 +1,71 @@
+package dev.meander.storage;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** The store's own thread, and those to which it gives all that takes long. A failure on any stops the disk. */
+final class Workers {
+    /** A server asks for few reads at a time: some loads, and the snapshots that it sends. */
+    private static final int READ_THREADS = 4;
+
+    interface Outcome<T> {
+        void accept(T result) throws IOException;
+    }
+
+    private final Reporter reporter;
+    private final ScheduledExecutorService store = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("disk-store").daemon().factory());
+    private final ExecutorService reads = Executors.newFixedThreadPool(
+            READ_THREADS, Thread.ofPlatform().name("disk-read-", 1).daemon().factory());
+
+    /** Its callers bound it: one merge for each level, one slice, one step of the scrub, one file being freed. */
+    private final ExecutorService upkeep = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("disk-merge-", 1).daemon().factory());
+
+    Workers(Reporter reporter) {
+        this.reporter = reporter;
+    }
+
+    /** In the order asked. */
+    void onStoreThread(Reporter.Work work) {
+        try {
+            store.execute(() -> reporter.guard(work));
+        } catch (RejectedExecutionException closed) {
+            reporter.stop();
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The reporter takes failures.
+    void repeatOnStoreThread(long millis, Reporter.Work work) {
+        store.scheduleWithFixedDelay(() -> reporter.guard(work), millis, millis, TimeUnit.MILLISECONDS);
+    }
+
+    /** The outcome runs on the store's thread. */
+    <T> void read(Callable<T> work, Outcome<T> outcome) {
+        run(reads, work, outcome);
+    }
+
+    /** The outcome runs on the store's thread. */
+    <T> void inBackground(Callable<T> work, Outcome<T> outcome) {
+        run(upkeep, work, outcome);
+    }
+
+    /** Waits for the work in hand. The reporter has stopped by now, so no more begins. */
+    void close() {
+        store.close();
+        reads.close();
+        upkeep.close();
+    }
+
+    private <T> void run(ExecutorService threads, Callable<T> work, Outcome<T> outcome) {
+        threads.execute(() -> reporter.guard(() -> {
+            T result = work.call();
+            onStoreThread(() -> outcome.accept(result));
+        }));
+    }
+}
