@@ -3,6 +3,7 @@ package dev.meander.raft;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** One attempt to gather votes, or pre-votes. It asks again each tick, so one refusal or loss costs no time-out. */
 final class Election {
@@ -22,6 +23,7 @@ final class Election {
     private final Ledger ledger;
     private final Outbox outbox;
     private final List<Long> granted = new ArrayList<>();
+    private final List<Long> doubtful = new ArrayList<>();
     private boolean askDue = true;
     private boolean yielded;
     private int pausedTicks;
@@ -47,14 +49,24 @@ final class Election {
         return granted;
     }
 
-    void grant(long voter) {
+    void grant(long voter, boolean inDoubt) {
+        doubtful.remove(Long.valueOf(voter));
+        if (inDoubt) {
+            doubtful.add(voter);
+        }
         if (pausedTicks == 0 && !granted.contains(voter)) {
             granted.add(voter);
         }
     }
 
+    /**
+     * A voter in doubt may have forgotten an entry that it helped to commit, so its vote shows nothing about that entry.
+     * But some other voter holds it too, so a log that every voter accepts is complete.
+     */
     boolean won() {
-        return stands() && log.quorum().agrees(voter -> voter == self || granted.contains(voter));
+        LongPredicate votes = voter -> voter == self || granted.contains(voter);
+        LongPredicate sure = voter -> voter == self ? !ledger.isDoubtful() : !doubtful.contains(voter);
+        return stands() && (log.quorum().agrees(votes.and(sure)) || log.quorum().isUnanimous(votes));
     }
 
     /** Lets a rival that timed out at the same moment go first. Only once, since the rival may be unable to win. */
@@ -77,7 +89,9 @@ final class Election {
         }
         askDue = false;
         for (long replica : log.quorum().everyone()) {
-            if (replica != self && log.quorum().isVoter(replica) && !granted.contains(replica)) {
+            if (replica != self
+                    && log.quorum().isVoter(replica)
+                    && (!granted.contains(replica) || doubtful.contains(replica))) {
                 output.send(outbox.message(isPreVote() ? RaftMessage.Type.PRE_VOTE : RaftMessage.Type.VOTE, replica)
                         .setTerm(term())
                         .setIndex(log.last())

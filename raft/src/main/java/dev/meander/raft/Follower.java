@@ -116,6 +116,10 @@ final class Follower {
         }
         matched = Math.max(matched, index);
         log.commitTo(Math.min(leaderCommit, matched));
+        // A leader's commit index covers all earlier terms' only once it has reached an entry of its own.
+        if (ledger.isDoubtful() && log.commit() >= leaderCommit && log.termAt(log.commit()) == ledger.term()) {
+            ledger.endDoubt();
+        }
         return true;
     }
 

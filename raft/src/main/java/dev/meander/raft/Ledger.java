@@ -21,6 +21,7 @@ final class Ledger {
     private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private long term;
     private long vote;
+    private boolean doubtful;
     private long written;
     private long durable;
     private long lastToken;
@@ -32,6 +33,7 @@ final class Ledger {
         this.log = log;
         term = Math.max(state.getTerm(), log.lastTerm());
         vote = term == state.getTerm() ? state.getVote() : 0;
+        doubtful = state.getDoubtful();
         written = log.last();
         durable = log.last();
     }
@@ -50,6 +52,15 @@ final class Ledger {
             vote = newVote;
             termToken = lastToken + 1;
         }
+    }
+
+    /** See {@link Raft#isDoubtful}. */
+    boolean isDoubtful() {
+        return doubtful;
+    }
+
+    void endDoubt() {
+        doubtful = false;
     }
 
     boolean termIsDurable() {
@@ -85,7 +96,7 @@ final class Ledger {
     }
 
     RaftState stateAfter(long index) {
-        return log.tail(index).setTerm(term).setVote(vote).build();
+        return log.tail(index).setTerm(term).setVote(vote).setDoubtful(doubtful).build();
     }
 
     void flush(Output output) {

@@ -1,6 +1,7 @@
 package dev.meander.raft;
 
 import dev.meander.wire.Members;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,10 @@ final class Quorum {
 
     boolean agrees(LongPredicate yes) {
         return reached(replica -> yes.test(replica) ? 1 : 0) == 1;
+    }
+
+    boolean isUnanimous(LongPredicate yes) {
+        return Arrays.stream(voters).allMatch(yes) && Arrays.stream(oldVoters).allMatch(yes);
     }
 
     /** Whether these two alone are a quorum. They may be the same. */

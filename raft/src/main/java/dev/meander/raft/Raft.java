@@ -84,6 +84,19 @@ public final class Raft {
         return ledger.stateAfter(applied);
     }
 
+    /**
+     * Whether its disk may have lost the last thing that it synced, as the saved state said. Its vote then counts only
+     * in a unanimous election. The doubt ends once it holds all that a leader has committed.
+     */
+    public boolean isDoubtful() {
+        return ledger.isDoubtful();
+    }
+
+    /** For an owner that has learnt by other means that nothing was lost. */
+    public void endDoubt() {
+        ledger.endDoubt();
+    }
+
     /** Returns the entry's index, or 0 if this replica does not lead or is handing over. */
     public long propose(ByteString command) {
         return leading() == null || leading().transferring()

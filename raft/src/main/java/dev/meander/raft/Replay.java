@@ -13,6 +13,7 @@ final class Replay {
     private final long base;
     private final long baseTerm;
     private final List<LogEntry> entries;
+    private final boolean doubtful;
     private long term;
     private long vote;
 
@@ -20,6 +21,7 @@ final class Replay {
         base = saved.getBaseIndex();
         baseTerm = saved.getBaseTerm();
         entries = new ArrayList<>(saved.getEntriesList());
+        doubtful = saved.getDoubtful();
         term = saved.getTerm();
         vote = saved.getVote();
     }
@@ -52,6 +54,7 @@ final class Replay {
         return RaftState.newBuilder()
                 .setTerm(term)
                 .setVote(vote)
+                .setDoubtful(doubtful)
                 .setBaseIndex(base)
                 .setBaseTerm(baseTerm)
                 .addAllEntries(entries)

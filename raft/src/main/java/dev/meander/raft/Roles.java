@@ -97,7 +97,8 @@ final class Roles {
         outbox.flush(output);
         if (owesVote && ledger.termIsDurable()) {
             owesVote = false;
-            output.send(outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote()));
+            output.send(
+                    outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote()).setDoubtful(ledger.isDoubtful()));
         }
         if (leading != null) {
             leading.flush(output);
@@ -181,7 +182,9 @@ final class Roles {
         if (request.getTerm() <= ledger.term()) {
             outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setRejected(true);
         } else if (lead >= 0 && !isLoyal()) {
-            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setTerm(request.getTerm());
+            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom())
+                    .setTerm(request.getTerm())
+                    .setDoubtful(ledger.isDoubtful());
             if (election != null && outranks(request)) {
                 election.yieldToRival();
             }
@@ -217,7 +220,7 @@ final class Roles {
         } else if (election != null
                 && election.isPreVote() == (reply.getType() == RaftMessage.Type.PRE_VOTE_REPLY)
                 && election.term() == reply.getTerm()) {
-            election.grant(reply.getFrom());
+            election.grant(reply.getFrom(), reply.getDoubtful());
             advanceIfWon(election);
         }
     }
@@ -242,6 +245,7 @@ final class Roles {
         } else {
             dropRole();
             loyalTicks = 0;
+            ledger.endDoubt();
             leading = new Leader(self, log, ledger, outbox, electionTicks, lastRound, attempt.granted());
         }
     }

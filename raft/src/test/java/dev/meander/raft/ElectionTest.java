@@ -32,6 +32,40 @@ class ElectionTest {
     }
 
     @Test
+    void aVoterThatMayHaveLostACommittedEntryElectsNobodyWithoutIt() {
+        group.isolate(3);
+        long committed = group.write(1);
+        group.replica(1).restart();
+        group.replica(2).tearLogTail();
+        group.isolate(1);
+        group.tick(10 * ELECTION_TICKS);
+        assertThat(group.leaders()).isEmpty();
+
+        group.heal();
+        group.tick(5 * ELECTION_TICKS);
+        assertThat(group.leaders()).containsExactly(1L);
+        assertThat(group.raft(2).entry(committed).getCommand()).isEqualTo(Group.COMMAND);
+
+        // It has caught up, so its vote counts again.
+        group.isolate(1);
+        group.tick(5 * ELECTION_TICKS);
+        assertThat(group.leaders()).hasSize(1).doesNotContain(1L);
+    }
+
+    @Test
+    void votersThatAreAllInDoubtElectTheLongestLogTogether() {
+        group.isolate(3);
+        long committed = group.write(1);
+        group.isolate(1);
+        group.write(1);
+        List.of(1, 2, 3).forEach(id -> group.replica(id).tearLogTail());
+        group.heal();
+        group.tick(5 * ELECTION_TICKS);
+        assertThat(group.leaders()).containsExactly(1L);
+        assertThat(group.raft(3).entry(committed).getCommand()).isEqualTo(Group.COMMAND);
+    }
+
+    @Test
     void aReturningReplicaDoesNotDisturbTheLeader() {
         group.isolate(3);
         group.tick(10 * ELECTION_TICKS);

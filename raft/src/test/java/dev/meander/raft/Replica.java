@@ -63,6 +63,13 @@ final class Replica implements Output {
         raft = new Raft(7, id, Raft.replay(checkpoint, synced), applied.members(), ELECTION_TICKS, random);
     }
 
+    /** Restarts without the last write that it synced, and knows that it may have. */
+    void tearLogTail() {
+        synced.removeLast();
+        checkpoint = checkpoint.toBuilder().setDoubtful(true).build();
+        restart();
+    }
+
     boolean syncOne() {
         Write write = unsynced.poll();
         if (write != null) {
