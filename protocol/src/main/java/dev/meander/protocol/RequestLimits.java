@@ -1,6 +1,7 @@
 package dev.meander.protocol;
 
 import dev.meander.wire.Message;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The longest lists that a client's request may hold. A server works through a request without a break. */
@@ -12,6 +13,9 @@ public final class RequestLimits {
     public static final int MAX_SPANS = 16_384;
     public static final int MAX_PLACES = 1000;
     public static final int MAX_WRITES = 16_384;
+
+    public static final Duration MAX_TTL = Duration.ofDays(36_525);
+    public static final String TTL_RULE = "a time to live is above 0 and at most 100 years";
 
     private RequestLimits() {}
 

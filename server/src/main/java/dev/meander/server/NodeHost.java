@@ -5,6 +5,7 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.WallClock;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.control.ControlState;
@@ -50,6 +51,11 @@ final class NodeHost implements Host {
     @Override
     public Loop loop() {
         return services.loop();
+    }
+
+    @Override
+    public WallClock wallClock() {
+        return services.wallClock();
     }
 
     @Override

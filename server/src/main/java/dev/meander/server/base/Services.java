@@ -9,7 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What every part of one server is handed. {@code node} is the id of its disk. */
 public record Services(
-        long node, Loop loop, Calls calls, ClusterMap map, Settings settings, VersionClock clock, Counters counters) {
+        long node,
+        Loop loop,
+        Calls calls,
+        ClusterMap map,
+        Settings settings,
+        VersionClock clock,
+        Counters counters,
+        WallClock wallClock) {
+    public Services(
+            long node,
+            Loop loop,
+            Calls calls,
+            ClusterMap map,
+            Settings settings,
+            VersionClock clock,
+            Counters counters) {
+        this(node, loop, calls, map, settings, clock, counters, new WallClock(loop));
+    }
 
     /** For people to read. */
     public String nameOf(long other) {

@@ -46,6 +46,7 @@ final class Controller {
     private final Ledger ledger;
     private final Planning planning;
     private final Statuses statuses;
+    private final ClockSurvey clocks;
     private long queueEndNanos;
     private boolean loggingImport;
 
@@ -54,6 +55,7 @@ final class Controller {
         policy = host.config().settings().placement();
         epoch = host.loop().random().nextLong();
         roster = new Roster(host);
+        clocks = new ClockSurvey(host);
         ledger = new Ledger(host, policy);
         planning = new Planning(host, policy, roster, ledger, executeHere);
         statuses = new Statuses(host, roster, ledger, planning::settled);
@@ -108,8 +110,12 @@ final class Controller {
 
     private Message report(Report report) {
         roster.heard(report);
+        if (report.hasTime() && report.getTimeEpoch() == epoch) {
+            clocks.heard(report.getServer().getId(), report.getTime());
+        }
         ReportReply.Builder reply = ReportReply.newBuilder()
                 .setEpoch(epoch)
+                .setTime(clocks.answer())
                 .setImporting(planning.importing())
                 .setMeanWork((float) roster.meanWork())
                 .setServersUp(Math.max(1, roster.up()));

@@ -3,6 +3,7 @@ package dev.meander.server.cluster;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.WallClock;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
@@ -24,6 +25,8 @@ public interface Host {
     Loop loop();
 
     Calls calls();
+
+    WallClock wallClock();
 
     /** The node keeps its own replicas' descriptors in it, serves it to others, and saves its servers. */
     ClusterMap map();

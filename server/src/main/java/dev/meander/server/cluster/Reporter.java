@@ -7,8 +7,10 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.Report;
 import dev.meander.wire.ReportOrBuilder;
 import dev.meander.wire.ReportReply;
+import dev.meander.wire.TimeBounds;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the control range's leader that this server lives, and how the ranges that it leads are doing. */
 final class Reporter {
@@ -31,6 +33,9 @@ final class Reporter {
     private long mapPosition;
     private long answeredNanos;
     private int serversUp;
+
+    /** What this server's wall clock showed when the last answer was given. */
+    private @Nullable TimeBounds reading;
 
     Reporter(Host host, ControlRoute route) {
         this.host = host;
@@ -83,12 +88,19 @@ final class Reporter {
         if (send) {
             waiting = true;
             host.addBrokenLinks(report);
+            if (reading != null) {
+                report.setTime(reading).setTimeEpoch(epoch);
+            }
+            long wallMillis = host.loop().wallMicros() / 1000;
             dueNanos = now + Timing.report(host.map());
-            route.call(ControlRequest.newBuilder().setReport(report).build(), reply -> answered(reply, led, now));
+            route.call(
+                    ControlRequest.newBuilder().setReport(report).build(),
+                    reply -> answered(reply, led, now, wallMillis));
         }
     }
 
-    private void answered(Message message, Map<Long, RangeHint> led, long sentNanos) {
+    private void answered(Message message, Map<Long, RangeHint> led, long sentNanos, long sentMillis) {
+
         waiting = false;
         ReportReply reply = message.getControlReply().getReport();
         host.setImporting(reply.getImporting());
@@ -99,6 +111,7 @@ final class Reporter {
         }
         answeredNanos = host.loop().nanos();
         mutedNanos = answeredNanos + Timing.rest(host.map(), answeredNanos - sentNanos);
+        learnTime(reply.getTime(), sentNanos, sentMillis);
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
         if (reply.hasServer()) {
@@ -110,6 +123,18 @@ final class Reporter {
             epoch = reply.getEpoch();
             told = Map.of();
             dueNanos = 0;
+        }
+    }
+
+    /** The answer was given at some instant of the round trip, however long either way took. */
+    private void learnTime(TimeBounds told, long sentNanos, long sentMillis) {
+        long nowMillis = host.loop().wallMicros() / 1000;
+        reading = told.toBuilder()
+                .setEarliestMs(Math.min(sentMillis, nowMillis))
+                .setLatestMs(Math.max(sentMillis, nowMillis) + 1)
+                .build();
+        if (told.getEarliestMs() > 0) {
+            host.wallClock().learn(told.getEarliestMs(), told.getLatestMs(), sentNanos);
         }
     }
 }

@@ -1,13 +1,19 @@
 package dev.meander.server.ground;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.Change;
 import dev.meander.wire.Note;
+import dev.meander.wire.StepReply;
 import dev.meander.wire.WireItem;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An item as it is stored and held in memory, laid out as in {@link Rows}. */
 public final class GroundRows {
@@ -27,17 +33,58 @@ public final class GroundRows {
     }
 
     public static WireItem item(ItemName name, byte[] row) {
-        int valueAt = Rows.HEADER_BYTES + Rows.idBytes(row, 0);
         return WireItem.newBuilder()
                 .setName(name.toWire())
                 .setLat(Rows.lat(row, 0))
                 .setLon(Rows.lon(row, 0))
                 .setVersion(Rows.version(row, 0))
-                .setValue(UnsafeByteOperations.unsafeWrap(row, valueAt, row.length - valueAt))
+                .setValue(value(row))
+                .setAttributes(UnsafeByteOperations.unsafeWrap(attributes(row)))
                 .build();
     }
 
     static byte[] of(ItemName name, Change change) {
-        return Rows.of(name, change.getLat(), change.getLon(), change.getVersion(), change.getValue());
+        return Rows.of(
+                name, change.getLat(), change.getLon(), change.getVersion(), change.getValue(), change.getAttributes());
+    }
+
+    /** 0 if the item never expires. */
+    public static long deadline(byte[] row) {
+        return Attributes.deadline(row, Rows.attributesAt(row), row.length);
+    }
+
+    /** The step that puts the whole of this row, as the patch leaves it. */
+    static Change patched(byte[] row, Change patch) {
+        Change.Builder whole =
+                patch.toBuilder().clearPatch().setAttributes(UnsafeByteOperations.unsafeWrap(merged(row, patch)));
+        if (patch.getPatch().getKeepPosition()) {
+            whole.setLat(Rows.lat(row, 0)).setLon(Rows.lon(row, 0));
+        }
+        return (patch.getPatch().getKeepValue() ? whole.setValue(value(row)) : whole).build();
+    }
+
+    /** Answers a step that is a check. */
+    static StepReply.Result verdict(byte @Nullable [] row, Change check) {
+        if (row == null || Rows.version(row, 0) != check.getVersion()) {
+            return StepReply.Result.SUPERSEDED;
+        }
+        if (!Filter.of(check.getCheck()).matches(row, Rows.attributesAt(row), row.length)) {
+            return StepReply.Result.UNMET;
+        }
+        return Attributes.countFields(merged(row, check)) > Attributes.MAX_FIELDS
+                ? StepReply.Result.TOO_MANY_FIELDS
+                : StepReply.Result.DONE;
+    }
+
+    private static byte[] merged(byte[] row, Change patch) {
+        return Attributes.merge(attributes(row), patch.getAttributes().toByteArray());
+    }
+
+    private static ByteString value(byte[] row) {
+        return UnsafeByteOperations.unsafeWrap(row, Rows.HEADER_BYTES + Rows.idBytes(row, 0), Rows.valueBytes(row, 0));
+    }
+
+    private static byte[] attributes(byte[] row) {
+        return Arrays.copyOfRange(row, Rows.attributesAt(row), row.length);
     }
 }

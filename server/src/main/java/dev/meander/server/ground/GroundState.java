@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroundState implements RangeState {
     private static final int PREFETCH_STEPS = 16;
 
+    /** Of the items that one entry sends on. The home repeats the steps that were past it. */
+    private static final int MAX_FORWARD_BYTES = 4 << 20;
+
     private final Counters counters;
     private final Newcomers newcomers = new Newcomers();
     private Span span;
@@ -41,6 +44,9 @@ public final class GroundState implements RangeState {
     private long lastNote;
     private long forgotten;
     private long floor;
+
+    /** In the entry that is being applied. */
+    private int forwardBytes;
 
     public GroundState(Span span, RangeMeta meta, Counters counters) {
         this.span = span;
@@ -95,6 +101,7 @@ public final class GroundState implements RangeState {
             return null;
         }
         StepReply.Builder reply = StepReply.newBuilder();
+        forwardBytes = 0;
         List<Change> steps = command.getSteps().getStepsList();
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
@@ -111,7 +118,7 @@ public final class GroundState implements RangeState {
         for (int i = 0; i < names.length; i++) {
             Change step = steps.get(i);
             names[i] = ItemName.of(step.getName());
-            cells[i] = step.getArrive() ? step.getCell() : step.getOrigin();
+            cells[i] = StepService.cellOf(step);
         }
         if (index == null) {
             newcomers.prefetch(names);
@@ -120,7 +127,13 @@ public final class GroundState implements RangeState {
         }
         for (int i = 0; i < names.length; i++) {
             Change step = steps.get(i);
-            reply.addResults(index == null ? arriveUnseen(names[i], step, changes) : step(names[i], step, changes));
+            if (index == null) {
+                reply.addResults(arriveUnseen(names[i], step, changes));
+            } else if (step.hasPatch() || step.hasCheck()) {
+                reply.addResults(stepFromRow(names[i], step, changes, reply));
+            } else {
+                reply.addResults(step(names[i], step, changes));
+            }
         }
     }
 
@@ -155,6 +168,37 @@ public final class GroundState implements RangeState {
             depart(name, step, changes);
         }
         return Result.DONE;
+    }
+
+    /** Takes a step that needs the item as it was before: a check, or a patch. */
+    private Result stepFromRow(ItemName name, Change step, Changes changes, StepReply.Builder reply) {
+        long from = StepService.cellOf(step);
+        if (!span.contains(name.groundKey(from))) {
+            return Result.NOT_HERE;
+        }
+        byte[] row = index().get(from, name);
+        if (step.hasCheck()) {
+            return GroundRows.verdict(row, step);
+        }
+        boolean endsHere = span.contains(name.groundKey(step.getCell()));
+        if (row != null && Rows.version(row, 0) < step.getVersion()) {
+            Change whole = GroundRows.patched(row, step);
+            return endsHere ? step(name, whole, changes) : forward(whole, reply);
+        }
+        // The patch has been taken before, but perhaps under a newer version. Only its destination can tell.
+        if (!endsHere) {
+            return forward(step.toBuilder().clearOrigin().build(), reply);
+        }
+        return index().version(step.getCell(), name) == step.getVersion() ? Result.DONE : Result.SUPERSEDED;
+    }
+
+    private Result forward(Change step, StepReply.Builder reply) {
+        if (forwardBytes >= MAX_FORWARD_BYTES) {
+            return Result.NOT_HERE;
+        }
+        forwardBytes += step.getSerializedSize();
+        reply.addForwards(step);
+        return Result.FORWARD;
     }
 
     private Result arrive(ItemName name, Change step, Changes changes) {

@@ -57,7 +57,12 @@ public final class StepService {
 
     /** The key whose owner must take this step. */
     public static Key keyOf(Change step) {
-        return ItemName.of(step.getName()).groundKey(step.getArrive() ? step.getCell() : step.getOrigin());
+        return ItemName.of(step.getName()).groundKey(cellOf(step));
+    }
+
+    /** The cell of {@link #keyOf}. */
+    public static long cellOf(Change step) {
+        return !step.getArrive() || (step.hasPatch() && step.hasOrigin()) ? step.getOrigin() : step.getCell();
     }
 
     public void handle(StepRequest request, Consumer<Message.Builder> reply) {
@@ -111,7 +116,11 @@ public final class StepService {
         StepRequest.Builder all = StepRequest.newBuilder();
         for (Call call : calls) {
             all.addAllSteps(call.request.getStepsList());
-            call.request.getStepsList().forEach(step -> leader.recordWrite(keyOf(step)));
+            for (Change step : call.request.getStepsList()) {
+                if (!step.getBackground()) {
+                    leader.recordWrite(keyOf(step));
+                }
+            }
         }
         if (all.getStepsCount() == 0) {
             answer(replica, calls, StepReply.newBuilder());
@@ -128,10 +137,15 @@ public final class StepService {
     /** Gives each call its part of the entry's results. */
     private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
         int next = 0;
+        int forwards = 0;
         for (Call call : calls) {
             StepReply.Builder part = StepReply.newBuilder().setFloor(all.getFloor());
             for (int i = 0; i < call.request.getStepsCount(); i++) {
-                part.addResults(all.getResults(next++));
+                StepReply.Result result = all.getResults(next++);
+                part.addResults(result);
+                if (result == StepReply.Result.FORWARD) {
+                    part.addForwards(all.getForwards(forwards++));
+                }
             }
             call.reply.accept(withHints(call.request, replica, part));
         }

@@ -6,7 +6,9 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.ground.StepService;
 import dev.meander.server.home.GroundCaller.Step;
+import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
@@ -242,10 +244,14 @@ final class GroundTarget {
             survey();
         }
         reply.getHintsList().forEach(services.map()::learn);
+        int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
             Step step = call.steps.get(i);
             if (reply.getResults(i) == StepReply.Result.NOT_HERE) {
                 caller.route(step);
+            } else if (reply.getResults(i) == StepReply.Result.FORWARD) {
+                Change next = reply.getForwards(forwards++);
+                caller.route(new Step(StepService.keyOf(next), next, step.sender(), step.beganNanos()));
             } else if (step.sender().isWaiting()) {
                 step.sender().stepped(reply.getResults(i), reply.getFloor());
             }

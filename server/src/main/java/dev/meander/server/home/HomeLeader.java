@@ -41,6 +41,7 @@ final class HomeLeader {
     private final Map<ItemName, Turn> turns = new LinkedHashMap<>();
 
     private final ArrayDeque<Request> early = new ArrayDeque<>();
+    private final Expirer expirer = new Expirer(this);
     private boolean resumed;
     private boolean ended;
 
@@ -112,6 +113,11 @@ final class HomeLeader {
         }
     }
 
+    /** Starts to delete items that have expired, until so many such deletes are running. */
+    void expire(int most) {
+        expirer.tick(most);
+    }
+
     void end() {
         if (ended) {
             return;
@@ -128,7 +134,8 @@ final class HomeLeader {
         early.addAll(unstarted);
     }
 
-    private boolean isReady() {
+    /** Asking has the rows loaded. */
+    boolean isReady() {
         return resumed && replica.use(services.loop().nanos());
     }
 

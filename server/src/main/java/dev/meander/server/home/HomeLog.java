@@ -102,7 +102,15 @@ final class HomeLog {
         batch.setFresh(writes.stream().allMatch(turn -> turn.fresh));
         for (Turn turn : writes) {
             batch.addWrites(turn.propose()).addCells(turn.cell);
-            leadership.recordWrite(turn.name.homeKey());
+            if (!turn.write().getBackground()) {
+                leadership.recordWrite(turn.name.homeKey());
+            }
+            if (turn.write().getTtlMs() > 0 && batch.getLatestMs() == 0) {
+                batch.setLatestMs(home.services.wallClock().latestMillis());
+            }
+            if (turn.write().getClient() == 0 && batch.getExpiredMs() == 0) {
+                batch.setExpiredMs(home.services.wallClock().expiredMillis());
+            }
         }
         Command command = Command.newBuilder().setHome(batch).build();
         if (!leadership.propose(

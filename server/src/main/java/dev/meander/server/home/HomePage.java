@@ -5,6 +5,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Several hundred home rows, and a hash index over them. Keys are not stored, since a name gives its key again. A write
@@ -14,7 +15,7 @@ final class HomePage {
     /** The cell of a row that is gone, though it keeps its room and its slot. */
     private static final long REMOVED = -2;
 
-    private static final int OVERHEAD_BYTES = 300;
+    private static final int OVERHEAD_BYTES = 324;
     private static final int LEAST_ADDRESS_BITS = 16;
     private static final double FULL_LOAD = 0.85;
     /** The index is then rebuilt once between two splits. */
@@ -25,6 +26,7 @@ final class HomePage {
 
     private HomeSlabs rows;
     private PageReceipts receipts;
+    private PageDeadlines deadlines = new PageDeadlines();
     /**
      * Probed linearly. A slot is 0, or a row's address plus one, under as many bits of its key as there is room for.
      */
@@ -46,7 +48,11 @@ final class HomePage {
     }
 
     int memoryBytes() {
-        return OVERHEAD_BYTES + rows.memoryBytes() + receipts.memoryBytes() + Integer.BYTES * slots.length;
+        return OVERHEAD_BYTES
+                + rows.memoryBytes()
+                + receipts.memoryBytes()
+                + deadlines.memoryBytes()
+                + Integer.BYTES * slots.length;
     }
 
     /** Reads the slot where a search for this key starts, and returns something that depends on it. */
@@ -68,7 +74,7 @@ final class HomePage {
         int at = find(key, name);
         return at < 0 || rows.cell(at) == REMOVED
                 ? HomeRow.ABSENT
-                : new HomeRow(rows.cell(at), rows.version(at), receipts.of(at));
+                : new HomeRow(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
     }
 
     void put(long key, byte[] name, HomeRow row) {
@@ -84,6 +90,7 @@ final class HomePage {
             receipts.replace(at, row.receipts());
         }
         rows.set(at, row.cell(), row.version());
+        deadlines.set(at, row.deadline());
         if (!row.exists() && row.receipts().isEmpty()) {
             receipts.remind(at);
         }
@@ -101,11 +108,22 @@ final class HomePage {
         }
     }
 
-    /** Adds the number of items that exist, and the bytes of their names. */
+    /** No row has an earlier deadline. */
+    long earliestDeadline() {
+        return deadlines.earliest();
+    }
+
+    /** See {@link PageDeadlines#due}. */
+    boolean due(long millis, Predicate<byte[]> action) {
+        return deadlines.due(millis, at -> action.test(rows.name(at)));
+    }
+
+    /** Adds the number of items that exist, the bytes of their names, and how many have a deadline. */
     void count(long[] totals) {
         for (int at = 0; at < rows.end(); at = rows.next(at)) {
             if (exists(at)) {
                 totals[0]++;
+                totals[2] += deadlines.of(at) == 0 ? 0 : 1;
                 totals[1] += rows.nameBytes(at);
             }
         }
@@ -132,6 +150,8 @@ final class HomePage {
     HomePage splitOff(long from) {
         HomeSlabs old = rows;
         PageReceipts oldReceipts = receipts;
+        PageDeadlines oldDeadlines = deadlines;
+        deadlines = new PageDeadlines();
         long[] keys = new long[count];
         int kept = 0;
         int moved = 0;
@@ -155,6 +175,7 @@ final class HomePage {
                 HomePage page = keys[i] < from ? this : right;
                 int address = page.rows.copy(old, at);
                 page.index(keys[i], address);
+                page.deadlines.set(address, oldDeadlines.of(at));
                 // The old row now tells its receipts where it went.
                 old.set(at, keys[i], address);
             }

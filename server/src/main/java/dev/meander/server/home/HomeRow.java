@@ -6,10 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a home knows of one name: the item's cell and version, and a receipt for each client that has written it lately.
- * Stored as those numbers in that order, big-endian.
+ * What a home knows of one name: the item's cell, version and deadline (0 if it never expires), and a receipt for each client that has written it lately.
+ * Stored as those numbers in that order, big-endian. A deadline is stored only if there is one, after a byte that no receipt starts with.
  */
-public record HomeRow(long cell, long version, List<Receipt> receipts) {
+public record HomeRow(long cell, long version, long deadline, List<Receipt> receipts) {
     /** The cell of an item that does not exist. Its row stays only while it has receipts. */
     public static final long NOWHERE = -1;
 
@@ -19,13 +19,23 @@ public record HomeRow(long cell, long version, List<Receipt> receipts) {
     private static final int RECEIPT_BYTES = 25;
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;
+    private static final byte DEADLINE = 0x40;
 
     /** A client's last write of this name and how it went. It expires when its home has forgotten its version. */
     public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {}
 
+    public HomeRow(long cell, long version, List<Receipt> receipts) {
+        this(cell, version, 0, receipts);
+    }
+
     public static HomeRow decode(ByteBuffer bytes) {
         long cell = bytes.getLong();
         long version = bytes.getLong();
+        long deadline = 0;
+        if (bytes.hasRemaining() && bytes.get(bytes.position()) == DEADLINE) {
+            bytes.get();
+            deadline = bytes.getLong();
+        }
         List<Receipt> receipts = new ArrayList<>(bytes.remaining() / RECEIPT_BYTES);
         while (bytes.hasRemaining()) {
             int flags = bytes.get();
@@ -36,13 +46,17 @@ public record HomeRow(long cell, long version, List<Receipt> receipts) {
                     (flags & EXISTED) != 0,
                     (flags & CONFLICT) != 0));
         }
-        return new HomeRow(cell, version, receipts);
+        return new HomeRow(cell, version, deadline, receipts);
     }
 
     byte[] encode() {
-        ByteBuffer bytes = ByteBuffer.allocate(FIXED_BYTES + receipts.size() * RECEIPT_BYTES)
+        ByteBuffer bytes = ByteBuffer.allocate(
+                        FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES) + receipts.size() * RECEIPT_BYTES)
                 .putLong(cell)
                 .putLong(version);
+        if (deadline != 0) {
+            bytes.put(DEADLINE).putLong(deadline);
+        }
         for (Receipt receipt : receipts) {
             bytes.put((byte) ((receipt.existed ? EXISTED : 0) | (receipt.conflict ? CONFLICT : 0)))
                     .putLong(receipt.client)
@@ -50,6 +64,10 @@ public record HomeRow(long cell, long version, List<Receipt> receipts) {
                     .putLong(receipt.version);
         }
         return bytes.array();
+    }
+
+    HomeRow with(List<Receipt> others) {
+        return new HomeRow(cell, version, deadline, others);
     }
 
     public boolean exists() {

@@ -2,8 +2,10 @@ package dev.meander.server.home;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.home.HomeRow.Receipt;
@@ -32,6 +34,7 @@ public final class HomeState implements RangeState {
     private static final long MAX_HELD_BACK_MICROS = 30_000_000;
 
     private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
+    private static final Decision NOT_DUE = refusal(Failure.Code.CONFLICT, "the item has not expired");
     private static final Decision STALE =
             refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
 
@@ -70,6 +73,13 @@ public final class HomeState implements RangeState {
     private long items;
     private long bytes;
     private long highestVersion;
+
+    /** How many items have a deadline. */
+    private long expiring;
+
+    /** While the rows are not in memory: none has an earlier deadline. */
+    private long earliestDeadline;
+
     /** Receipts up to this version have expired, so a write stamped below it may be a repeat that nobody can tell. */
     private long forgotten;
 
@@ -81,6 +91,7 @@ public final class HomeState implements RangeState {
         this.items = meta.getItems();
         this.bytes = meta.getBytes();
         this.highestVersion = meta.getMark();
+        this.expiring = meta.getExpiring();
         this.forgotten = meta.getForgotten();
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
@@ -95,19 +106,24 @@ public final class HomeState implements RangeState {
         return pending.all();
     }
 
-    /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. */
+    /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item. */
     @Nullable
     Change arrived(byte[] name) {
         Pending found = pending.of(new ItemName(name));
-        return found != null && found.arrived ? found.change : null;
+        return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
     }
 
     /** Changes that are logged count, whether or not the ground has followed yet. */
-    long count(String layer) {
+    LayerCounts counts() {
         if (counts == null) {
             counts = new LayerCounts(table(), span);
         }
-        return counts.of(layer);
+        return counts;
+    }
+
+    /** False if no item has a deadline up to this time. Needs no rows. */
+    boolean mayBeDue(long millis) {
+        return expiring > 0 && (table == null ? earliestDeadline : table.earliestDeadline()) <= millis;
     }
 
     long forgotten() {
@@ -151,15 +167,26 @@ public final class HomeState implements RangeState {
         for (int i = 0; i < names.length; i++) {
             boolean misrouted =
                     !span.contains(names[i].homeKey()) || (!batch.getFresh() && pending.of(names[i]) != null);
-            decisions[again + i] = misrouted
-                    ? MISROUTED
-                    : decide(names[i], batch.getWrites(i), batch.getCells(i), batch.getClock(), changes);
+            decisions[again + i] =
+                    misrouted ? MISROUTED : decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes);
         }
         return decisions;
     }
 
-    private Decision decide(ItemName name, Write write, long cell, long clock, Changes changes) {
+    private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
         HomeRow row = table == null ? HomeRow.ABSENT : table.get(name);
+        if (write.getClient() == 0) {
+            boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
+            return due
+                    ? change(
+                            name,
+                            row,
+                            write,
+                            new HomeRow(
+                                    HomeRow.NOWHERE, nextVersion(batch.getClock()), row.liveReceipts(forgotten, null)),
+                            changes)
+                    : NOT_DUE;
+        }
         Receipt last = row.receiptOf(write.getClient(), forgotten);
         if (last != null && last.stamp() == write.getStamp()) {
             return new Decision(result(last), null, last.existed(), true);
@@ -169,36 +196,62 @@ public final class HomeState implements RangeState {
             return STALE;
         }
         highestVersion += Integer.toUnsignedLong(write.getFolded());
-        long version = nextVersion(Math.max(clock, write.getStamp() + 1));
-        boolean conflict = (write.getIfAbsent() && row.exists())
-                || (write.getIfPresent() && !row.exists())
+        long version = nextVersion(Math.max(batch.getClock(), write.getStamp() + 1));
+        boolean conflict = write.getUnmet()
+                || (write.getIfAbsent() && row.exists())
+                || (needsItem(write) && !row.exists())
                 || (write.getIfVersion() != 0 && (!row.exists() || row.version() != write.getIfVersion()));
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, row.exists(), conflict);
         List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
         if (conflict || (write.getDelete() && !row.exists())) {
-            store(name, row, new HomeRow(row.cell(), row.version(), receipts), changes);
+            store(name, row, row.with(receipts), changes);
             return new Decision(result(receipt), null, row.exists(), false);
         }
-        long to = write.getDelete() ? HomeRow.NOWHERE : cell;
-        Change.Builder change = Change.newBuilder().setName(write.getName()).setVersion(version);
+        long to = write.getDelete() ? HomeRow.NOWHERE : write.getPatch().getKeepPosition() ? row.cell() : cell;
+        long deadline = write.getDelete()
+                ? 0
+                : write.getTtlMs() > 0 ? batch.getLatestMs() + write.getTtlMs() : write.hasPatch() ? row.deadline() : 0;
+        return change(name, row, write, new HomeRow(to, version, deadline, receipts), changes);
+    }
+
+    private static boolean needsItem(Write write) {
+        return write.getIfPresent()
+                || !write.getWhere().isEmpty()
+                || (write.hasPatch() && !write.getPatch().getOrInsert());
+    }
+
+    /** Stores the row that a write leads to, and holds its change for the ground. */
+    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, Changes changes) {
+        Change.Builder change = Change.newBuilder()
+                .setName(write.getName())
+                .setVersion(row.version())
+                .setBackground(write.getBackground());
         if (write.getDelete()) {
             change.setDeleted(true);
         } else {
+            ByteString attributes = write.getAttributes();
+            if (write.hasPatch() && old.exists()) {
+                change.setPatch(write.getPatch());
+            } else if (write.hasPatch()) {
+                attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
+            }
             change.setArrive(true)
-                    .setCell(cell)
+                    .setCell(row.cell())
                     .setLat(write.getLat())
                     .setLon(write.getLon())
                     .setValue(write.getValue())
-                    .setFresh(!row.exists());
+                    .setAttributes(
+                            write.getTtlMs() > 0 ? Attributes.withDeadline(attributes, row.deadline()) : attributes)
+                    .setFresh(!old.exists());
         }
-        if (row.exists() && row.cell() != to) {
-            change.setOrigin(row.cell());
+        if (old.exists() && old.cell() != row.cell()) {
+            change.setOrigin(old.cell());
         }
         Pending logged = new Pending(name, change.build());
         pending.add(logged);
-        store(name, row, new HomeRow(to, version, receipts), changes);
-        return new Decision(null, logged, row.exists(), false);
+        store(name, old, row, changes);
+        return new Decision(null, logged, old.exists(), false);
     }
 
     /** Gives a change that met a floor a newer version. */
@@ -218,7 +271,7 @@ public final class HomeState implements RangeState {
                         ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
                         : r)
                 .toList();
-        store(name, row, new HomeRow(row.cell(), version, receipts), changes);
+        store(name, row, new HomeRow(row.cell(), version, row.deadline(), receipts), changes);
         return new Decision(null, renumbered, true, false);
     }
 
@@ -236,7 +289,11 @@ public final class HomeState implements RangeState {
             store(
                     name,
                     row,
-                    new HomeRow(place.getCell(), place.getVersion(), row.liveReceipts(forgotten, sweep)),
+                    new HomeRow(
+                            place.getCell(),
+                            place.getVersion(),
+                            place.getDeadlineMs(),
+                            row.liveReceipts(forgotten, sweep)),
                     changes);
         }
         highestVersion = Math.max(highestVersion, mend.getMark());
@@ -251,6 +308,7 @@ public final class HomeState implements RangeState {
     private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
         int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
         items += grown;
+        expiring += Long.signum(row.deadline()) - Long.signum(old.deadline());
         if (counts != null) {
             counts.add(name, grown);
         }
@@ -298,6 +356,7 @@ public final class HomeState implements RangeState {
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(highestVersion)
+                .setExpiring(expiring)
                 .setForgotten(forgotten)
                 .addAllPending(pending.all().stream().map(each -> each.change).toList())
                 .build();
@@ -334,10 +393,7 @@ public final class HomeState implements RangeState {
                 }
                 HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
                 // The row of a deleted item keeps its receipts, so that the sweep comes to delete it from the disk.
-                loaded.put(
-                        key.cell(),
-                        name,
-                        row.exists() ? new HomeRow(row.cell(), row.version(), row.liveReceipts(expired, null)) : row);
+                loaded.put(key.cell(), name, row.exists() ? row.with(row.liveReceipts(expired, null)) : row);
             }
 
             @Override
@@ -351,6 +407,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public void evict() {
+        earliestDeadline = table == null ? earliestDeadline : table.earliestDeadline();
         table = null;
         counts = null;
     }
@@ -367,6 +424,7 @@ public final class HomeState implements RangeState {
         RangeMeta meta = meta().toBuilder()
                 .setItems(totals[0])
                 .setBytes(totals[1])
+                .setExpiring(totals[2])
                 .clearPending()
                 .addAllPending(pending.all().stream()
                         .filter(each -> !each.name.homeKey().isBefore(from))
@@ -379,6 +437,7 @@ public final class HomeState implements RangeState {
         meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));
         items -= totals[0];
         bytes -= totals[1];
+        expiring -= totals[2];
         span = new Span(span.start(), from);
         return right;
     }

@@ -4,6 +4,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * The rows of one home in memory. Home keys are hashes, so a directory indexed by their high bits finds a row's page in
@@ -20,6 +21,9 @@ final class HomeTable {
     private int shift;
     private HomePage[] directory;
     private long memoryBytes;
+
+    /** No row has an earlier deadline. */
+    private long earliestDeadline = Long.MAX_VALUE;
 
     @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
     private int sink;
@@ -76,6 +80,7 @@ final class HomeTable {
         HomePage page = directory[slot(key)];
         memoryBytes -= page.memoryBytes();
         page.put(key, name, row);
+        earliestDeadline = Math.min(earliestDeadline, page.earliestDeadline());
         memoryBytes += page.memoryBytes();
         // Keys that crowd together, as in a load in key order, must not blow up the directory.
         if (page.rowBytes() > PAGE_BYTES
@@ -111,9 +116,36 @@ final class HomeTable {
         return endOf(page, from);
     }
 
-    /** The number of items that exist, and the bytes of their names. */
+    long earliestDeadline() {
+        return earliestDeadline;
+    }
+
+    /**
+     * Offers the name of each row whose deadline is up to this time, page by page from this key's, all the way round or until the action says to stop. Returns the key to go on from.
+     */
+    long due(long from, long millis, Predicate<byte[]> action) {
+        long earliest = Long.MAX_VALUE;
+        long key = from < start || from >= end ? start : from;
+        for (long left = end - start; left > 0; ) {
+            HomePage page = directory[slot(key)];
+            memoryBytes -= page.memoryBytes();
+            boolean more = page.due(millis, action);
+            memoryBytes += page.memoryBytes();
+            earliest = Math.min(earliest, page.earliestDeadline());
+            long next = endOf(page, key);
+            left -= next - key;
+            key = next == end ? start : next;
+            if (!more) {
+                return key;
+            }
+        }
+        earliestDeadline = earliest;
+        return key;
+    }
+
+    /** The number of items that exist, the bytes of their names, and how many have a deadline. */
     long[] count() {
-        long[] totals = new long[2];
+        long[] totals = new long[3];
         for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
             directory[slot(key)].count(totals);
         }
@@ -123,6 +155,7 @@ final class HomeTable {
     HomeTable splitOff(long from) {
         HomeTable right = new HomeTable(from, end, layers);
         right.shift = shift;
+        right.earliestDeadline = earliestDeadline;
         right.directory = Arrays.copyOfRange(directory, slot(from), directory.length);
         HomePage shared = right.directory[0];
         HomePage cut = shared.splitOff(from);

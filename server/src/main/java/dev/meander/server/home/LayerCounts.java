@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import java.util.function.ObjIntConsumer;
 
 /** How many items of each layer one home has. Made when first asked for, so homes that nobody counts pay nothing. */
 final class LayerCounts {
@@ -27,6 +28,10 @@ final class LayerCounts {
 
     long of(String layer) {
         return layers.count(layer);
+    }
+
+    void forEach(ObjIntConsumer<String> action) {
+        layers.forEachEntry(action);
     }
 
     long memoryBytes() {

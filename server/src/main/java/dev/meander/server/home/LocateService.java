@@ -1,6 +1,5 @@
 package dev.meander.server.home;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -13,6 +12,7 @@ import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
+import dev.meander.wire.LayerTotal;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
@@ -28,6 +28,9 @@ public final class LocateService {
     private static final int PAGE_ITEMS = 2000;
     /** Reached only where many names share one key, so that the table cannot divide them. */
     private static final int MAX_LISTED = 2 * PAGE_ITEMS;
+
+    /** Of rows for one page, however few of them are of the layer that is wanted. */
+    private static final int MAX_READ = 4 * PAGE_ITEMS;
 
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
@@ -69,39 +72,74 @@ public final class LocateService {
         LocateReply.Builder reply = LocateReply.newBuilder();
         if (name != null) {
             add(state, name.bytes(), state.table().get(name), reply);
-        } else if (!request.getCountLayer().isEmpty()) {
+        } else if (request.getCountLayers() || !request.getCountLayer().isEmpty()) {
             if (!home.span().start().equals(key)) {
                 return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
             }
-            reply.setCount(state.count(request.getCountLayer()))
+            if (request.getCountLayers()) {
+                state.counts()
+                        .forEach((layer, count) -> reply.addLayers(
+                                LayerTotal.newBuilder().setLayer(layer).setCount(count)));
+            }
+            reply.setCount(state.counts().of(request.getCountLayer()))
                     .setNext(Wire.of(home.span().end()));
         } else {
-            list(state, key.cell(), request.getAfter(), home.span().end().cell(), reply);
+            list(state, key.cell(), request, home.span().end().cell(), reply);
         }
         return Message.newBuilder().setLocateReply(reply);
     }
 
     private record Listed(ItemName name, HomeRow row) {}
 
-    private static void list(HomeState state, long from, ByteString after, long end, LocateReply.Builder reply) {
-        ItemName last = ItemName.of(after);
+    private static void list(HomeState state, long from, LocateRequest request, long end, LocateReply.Builder reply) {
+        ItemName last = ItemName.of(request.getAfter());
+        String layer = request.getOnlyLayer();
         long next = from;
         // Items on their way carry their values, so those end a page early.
-        while (next < end && reply.getPlacesCount() < PAGE_ITEMS && reply.getArrivingCount() < 4) {
+        for (int read = 0;
+                next < end
+                        && read < MAX_READ
+                        && reply.getPlacesCount() < PAGE_ITEMS
+                        && reply.getArrivingCount() < 4
+                        && !reply.hasNext(); ) {
             List<Listed> some = new ArrayList<>();
             next = state.table().list(next, (name, row) -> some.add(new Listed(new ItemName(name), row)));
-            some.removeIf(listed -> listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0);
+            read += some.size();
+            some.removeIf(listed -> (listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0)
+                    || !(layer.isEmpty() || layer.equals(listed.name.layer())));
             if (some.size() > MAX_LISTED) {
                 some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
                         .thenComparing(Listed::name));
-                some.subList(0, MAX_LISTED).forEach(listed -> add(state, listed.name.bytes(), listed.row, reply));
-                ItemName stop = some.get(MAX_LISTED - 1).name;
-                reply.setNext(Wire.of(stop.homeKey())).setAfter(stop.toWire());
-                return;
+                some.subList(MAX_LISTED, some.size()).clear();
+                reply.setNext(Wire.of(some.getLast().name.homeKey()))
+                        .setAfter(some.getLast().name.toWire());
             }
-            some.forEach(listed -> add(state, listed.name.bytes(), listed.row, reply));
+            for (Listed listed : some) {
+                if (layer.isEmpty()) {
+                    add(state, listed.name.bytes(), listed.row, reply);
+                } else {
+                    reply.addPlaces(Place.newBuilder().setName(listed.name.toWire()));
+                }
+            }
         }
-        reply.setNext(Wire.of(new Key(next, 0)));
+        if (!reply.hasNext()) {
+            reply.setNext(Wire.of(new Key(next, 0)));
+        }
+        if (!layer.isEmpty()) {
+            addDeparting(state, layer, new Span(new Key(from, 0), new Key(next, 0)), reply);
+        }
+    }
+
+    /** The home has no item of these names, but a search may still find one. A drop must wait for them too. */
+    private static void addDeparting(HomeState state, String layer, Span listed, LocateReply.Builder reply) {
+        for (HomeState.Pending pending : state.pending()) {
+            if (pending.change.getDeleted()
+                    && !pending.arrived
+                    && listed.contains(pending.name.homeKey())
+                    && layer.equals(pending.name.layer())) {
+                reply.addPlaces(Place.newBuilder().setName(pending.name.toWire()));
+            }
+        }
     }
 
     private static void add(HomeState state, byte[] name, HomeRow row, LocateReply.Builder reply) {
@@ -124,6 +162,7 @@ public final class LocateService {
                     .setLat(pending.getLat())
                     .setLon(pending.getLon())
                     .setValue(pending.getValue())
+                    .setAttributes(pending.getAttributes())
                     .setVersion(pending.getVersion()));
         }
     }

@@ -6,10 +6,13 @@ import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
 import static dev.meander.server.home.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeLeader.Request;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.server.home.HomeState.Pending;
@@ -25,11 +28,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write of one name that is in progress, and those that wait for it: check that the ground can take it, log it,
+ * The write of one name that is in progress, and those that wait for it: check that the ground can take it, ask the ground about any condition on fields, log it,
  * arrive, depart, acknowledge.
  */
 final class Turn implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
+    private static final long TIME_POLL_NANOS = 50_000_000;
 
     private final HomeLeader home;
     final ItemName name;
@@ -52,6 +56,15 @@ final class Turn implements GroundCaller.Sender {
     private boolean proposed;
     private boolean existed;
     private boolean departing;
+
+    /** The question to the ground that the write waits for, if any. */
+    private @Nullable Inspection inspection;
+
+    /** Of the item before a write that needs an inspection. */
+    private long originVersion;
+
+    /** What the ground has said against the write. */
+    private StepReply.Result verdict = StepReply.Result.DONE;
 
     Turn(HomeLeader home, ItemName name) {
         this.home = home;
@@ -77,12 +90,65 @@ final class Turn implements GroundCaller.Sender {
         proposed = false;
         pending = null;
         departing = false;
+        verdict = StepReply.Result.DONE;
         waitingNanos = home.services.loop().nanos();
         Write write = next.write();
-        cell = write.getDelete() ? HomeRow.NOWHERE : Geo.cell(write.getLat(), write.getLon());
+        cell = write.getDelete() || write.getPatch().getKeepPosition()
+                ? HomeRow.NOWHERE
+                : Geo.cell(write.getLat(), write.getLon());
         long origin = home.state.table().cell(name);
+        originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
         fresh = origin == HomeRow.NOWHERE && !home.state.table().has(name);
-        check(cell, () -> check(origin, () -> home.log.add(this)));
+        if (write.getTtlMs() > 0 && home.services.wallClock().latestMillis() == 0) {
+            awaitTime(next);
+        } else {
+            check(cell, () -> check(origin, () -> inspect(origin)));
+        }
+    }
+
+    /** A server learns the time within a second or so of starting. */
+    private void awaitTime(Request next) {
+        long since = waitingNanos;
+        home.services.loop().schedule(TIME_POLL_NANOS, () -> {
+            if (!home.isCurrent()) {
+                home.end();
+            } else if (home.services.wallClock().latestMillis() != 0 && home.isReady()) {
+                begin(next);
+            } else if (home.services.loop().nanos() - since
+                    < home.services.map().failover().stuckNanos()) {
+                awaitTime(next);
+            } else {
+                Failure failure = Wire.failure(
+                        Failure.Code.UNAVAILABLE,
+                        "a time to live needs the time, and the control range has yet to tell it");
+                answerQueued(failed(failure));
+                finish(failed(failure));
+            }
+        });
+    }
+
+    private static boolean needsInspection(Write write) {
+        return !write.getWhere().isEmpty()
+                || (write.hasPatch() && !write.getAttributes().isEmpty());
+    }
+
+    /** Fields are on the ground. No other write of the name can come between this look at them and the log. */
+    private void inspect(long origin) {
+        Write write = write();
+        if (origin == HomeRow.NOWHERE || !needsInspection(write)) {
+            home.log.add(this);
+            return;
+        }
+        inspection = new Inspection(name.groundKey(origin));
+        Change step = Change.newBuilder()
+                .setName(write.getName())
+                .setArrive(true)
+                .setCell(origin)
+                .setVersion(originVersion)
+                .setCheck(write.getWhere())
+                .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
+                .build();
+        home.ground.send(inspection.key, step, inspection);
     }
 
     /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
@@ -118,7 +184,10 @@ final class Turn implements GroundCaller.Sender {
     /** The write goes into an entry, and from then on may take effect. */
     Write propose() {
         proposed = true;
-        return write();
+        // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
+        return verdict == StepReply.Result.DONE
+                ? write()
+                : write().toBuilder().setUnmet(true).clearValue().build();
     }
 
     Write write() {
@@ -131,7 +200,16 @@ final class Turn implements GroundCaller.Sender {
             drive(decision.pending());
         } else {
             home.services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
-            finish(decision.result());
+            WriteResult result = decision.result();
+            boolean crowded = verdict == StepReply.Result.TOO_MANY_FIELDS
+                    && result.getFailure().getCode() == Failure.Code.CONFLICT;
+            finish(
+                    crowded
+                            ? failed(Wire.failure(
+                                    Failure.Code.TOO_LARGE,
+                                    "the patch would leave the item with more than " + Attributes.MAX_FIELDS
+                                            + " fields"))
+                            : result);
         }
     }
 
@@ -157,7 +235,12 @@ final class Turn implements GroundCaller.Sender {
                 home.services.counters().count(MOVES_ACROSS_RANGES);
                 home.ground.send(
                         stepKey(),
-                        current.change.toBuilder().clearArrive().clearValue().build(),
+                        current.change.toBuilder()
+                                .clearArrive()
+                                .clearValue()
+                                .clearAttributes()
+                                .clearPatch()
+                                .build(),
                         this);
             }
             case BELOW_FLOOR -> {
@@ -177,7 +260,7 @@ final class Turn implements GroundCaller.Sender {
 
     private Key stepKey() {
         Change change = requireNonNull(pending).change;
-        return name.groundKey(change.getArrive() && !departing ? change.getCell() : change.getOrigin());
+        return name.groundKey(departing ? change.getOrigin() : StepService.cellOf(change));
     }
 
     Place place() {
@@ -208,6 +291,14 @@ final class Turn implements GroundCaller.Sender {
     }
 
     void giveUpIfStuck(long nowNanos) {
+        if (inspection != null
+                && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
+            WriteResult refusal = failed(Wire.failure(
+                    Failure.Code.UNAVAILABLE, home.ground.describeOwner(inspection.key) + " does not answer"));
+            inspection = null;
+            answerQueued(refusal);
+            finish(refusal);
+        }
         if (pending != null
                 && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
             String cause = home.ground.describeOwner(stepKey()) + " has yet to take an earlier change of this item";
@@ -242,6 +333,31 @@ final class Turn implements GroundCaller.Sender {
     private void answerQueued(WriteResult result) {
         while (queued != null && !queued.isEmpty()) {
             queued.remove().reply().accept(result);
+        }
+    }
+
+    private final class Inspection implements GroundCaller.Sender {
+        final Key key;
+
+        Inspection(Key key) {
+            this.key = key;
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // this very question
+        public boolean isWaiting() {
+            return inspection == this && home.isCurrent();
+        }
+
+        @Override
+        public void stepped(StepReply.Result result, long floor) {
+            inspection = null;
+            verdict = result;
+            if (result == StepReply.Result.SUPERSEDED) {
+                home.end();
+            } else {
+                home.log.add(Turn.this);
+            }
         }
     }
 }

@@ -4,7 +4,6 @@ import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 
-import dev.meander.geo.Geo;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
@@ -36,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class WriteService {
     private static final long MAX_PENDING_BYTES = Heap.share(64 << 20, 32);
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
-    private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 4096;
+    private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
+
+    /** Deletes of expired items that run at once, which each tick tops up. */
+    private static final int MAX_EXPIRING = 8192;
 
     private final Services services;
     private final Replicas replicas;
@@ -111,9 +113,13 @@ public final class WriteService {
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
                 leader.tick(nowNanos, request -> {
-                    held++;
-                    heldBytes += request.write().getSerializedSize();
+                    // An expiry is not among the pending writes.
+                    if (request.write().getClient() != 0) {
+                        held++;
+                        heldBytes += request.write().getSerializedSize();
+                    }
                 });
+                leader.expire(Math.ceilDiv(MAX_EXPIRING, leaders.size()));
             }
         }
         ground.tick(nowNanos);
@@ -161,7 +167,7 @@ public final class WriteService {
                     Failure.Code.INVALID, "a write stands for at most " + RequestLimits.MAX_FOLDED + " earlier puts");
         }
         try {
-            Geo.checkPosition(write.getLat(), write.getLon());
+            WriteRules.check(write);
         } catch (IllegalArgumentException e) {
             return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
         }

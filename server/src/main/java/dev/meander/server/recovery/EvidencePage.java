@@ -61,7 +61,8 @@ final class EvidencePage implements Disk.RowReader {
             add(evidence(Evidence.Kind.ITEM, item.getName(), item.getVersion())
                     .setCell(key.cell())
                     .setLat(item.getLat())
-                    .setLon(item.getLon()));
+                    .setLon(item.getLon())
+                    .setDeadlineMs(GroundRows.deadline(value)));
         }
         if (room <= 0) {
             page.setNext(Wire.of(key)).setAfterName(ByteString.copyFrom(name));
@@ -73,7 +74,7 @@ final class EvidencePage implements Disk.RowReader {
                 .setCell(row.cell());
         Change change = pending.get(row.version());
         if (change != null && change.getName().equals(home.getName())) {
-            home.setPending(change.toBuilder().clearName().clearValue());
+            home.setPending(change.toBuilder().clearName().clearValue().clearAttributes());
         }
         add(home);
     }

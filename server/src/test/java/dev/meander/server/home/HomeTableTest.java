@@ -9,11 +9,14 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.HomeRow.Receipt;
 import dev.meander.storage.Changes;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +49,9 @@ class HomeTableTest {
                         receipts.add(new Receipt(
                                 random.nextLong(), version, ++version, random.nextBoolean(), random.nextBoolean()));
                     }
-                    HomeRow row = new HomeRow(cell, ++version, receipts);
+                    long deadline = cell % 3 == 0 && seed > 1 ? 1 + random.nextInt(1000) : 0;
+                    HomeRow row = new HomeRow(cell, ++version, deadline, receipts);
+                    assertThat(HomeRow.decode(ByteBuffer.wrap(row.encode()))).isEqualTo(row);
                     table.put(key, name.bytes(), row);
                     model.put(name, row);
                 }
@@ -55,7 +60,7 @@ class HomeTableTest {
             for (long key = start; key < end; ) {
                 key = table.sweep(key, forgotten, new Changes());
             }
-            model.replaceAll((name, row) -> new HomeRow(row.cell(), row.version(), row.liveReceipts(forgotten, null)));
+            model.replaceAll((name, row) -> row.with(row.liveReceipts(forgotten, null)));
             model.values().removeIf(row -> !row.exists() && row.receipts().isEmpty());
 
             long cut = start + (end - start) / 4 + random.nextLong((end - start) / 2);
@@ -87,7 +92,26 @@ class HomeTableTest {
                             places.size(),
                             places.keySet().stream()
                                     .mapToLong(name -> name.bytes().length)
-                                    .sum());
+                                    .sum(),
+                            model.values().stream()
+                                    .filter(row -> row.deadline() != 0)
+                                    .count());
+
+            long now = random.nextInt(1000);
+            Set<ItemName> due = new HashSet<>();
+            table.due(start + random.nextLong(end - start), now, name -> {
+                due.add(new ItemName(name));
+                return true;
+            });
+            assertThat(due)
+                    .isEqualTo(Maps.filterValues(model, row -> row.deadline() != 0 && row.deadline() <= now)
+                            .keySet());
+            assertThat(table.earliestDeadline())
+                    .isLessThanOrEqualTo(model.values().stream()
+                            .mapToLong(HomeRow::deadline)
+                            .filter(deadline -> deadline != 0)
+                            .min()
+                            .orElse(Long.MAX_VALUE));
         }
     }
 

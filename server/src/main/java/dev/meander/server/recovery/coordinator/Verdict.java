@@ -2,6 +2,7 @@ package dev.meander.server.recovery.coordinator;
 
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
+import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeRow;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
@@ -45,7 +46,7 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
                 .filter(each -> each.getKind() == Evidence.Kind.ITEM)
                 .toList();
         long latest = evidence.stream().mapToLong(Evidence::getVersion).max().orElseThrow();
-        if (home != null && home.hasPending() && home.getVersion() == latest) {
+        if (home != null && home.hasPending() && home.getVersion() == latest && canFinish(home.getPending(), items)) {
             return new Verdict(clearWayFor(home.getPending(), items), null, Harm.NONE);
         }
         Evidence note = newest(evidence, Evidence.Kind.DELETED);
@@ -67,6 +68,7 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
                 .setName(name.toWire())
                 .setCell(winner == null ? HomeRow.NOWHERE : winner.getCell())
                 .setVersion(winner == null ? latest : winner.getVersion())
+                .setDeadlineMs(winner == null ? 0 : winner.getDeadlineMs())
                 .build();
         if (home == null || !listed) {
             boolean right = winner == null && (home == null || !home.hasPending());
@@ -81,6 +83,15 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
         boolean missing = winner == null ? !deletedSince : winner.getVersion() < latest;
         return new Verdict(
                 departures, right ? null : row, !missing ? Harm.NONE : winner == null ? Harm.LOST : Harm.SET_BACK);
+    }
+
+    /** A patch is only part of an item. It needs the rest where it starts, unless it has arrived. */
+    private static boolean canFinish(Change pending, List<Evidence> items) {
+        return !pending.hasPatch()
+                || items.stream()
+                        .anyMatch(item -> item.getVersion() < pending.getVersion()
+                                ? item.getCell() == StepService.cellOf(pending)
+                                : item.getCell() == pending.getCell());
     }
 
     /** The home finishes a pending change by itself, which takes care of the rows at its two keys. */

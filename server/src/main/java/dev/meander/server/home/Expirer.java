@@ -1,0 +1,48 @@
+package dev.meander.server.home;
+
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Write;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Deletes the items of one home whose deadlines have passed, for its leader. Each delete takes its name's turn like any
+ * other write, and the log decides whether the item is still due by then.
+ */
+final class Expirer {
+    private final HomeLeader home;
+    private final Set<ItemName> running = new HashSet<>();
+
+    /** Where the last look ended. Going on from there keeps items whose ground is down from holding up the rest. */
+    private long nextKey;
+
+    Expirer(HomeLeader home) {
+        this.home = home;
+    }
+
+    /** Starts deletes until so many are running. */
+    void tick(int most) {
+        long expired = home.services.wallClock().expiredMillis();
+        if (expired == 0 || !home.state.mayBeDue(expired) || running.size() >= most || !home.isReady()) {
+            return;
+        }
+        List<ItemName> due = new ArrayList<>();
+        nextKey = home.state.table().due(nextKey, expired, name -> {
+            ItemName item = new ItemName(name);
+            if (running.add(item)) {
+                due.add(item);
+            }
+            return running.size() < most;
+        });
+        for (ItemName name : due) {
+            Write delete = Write.newBuilder()
+                    .setName(name.toWire())
+                    .setDelete(true)
+                    .setBackground(true)
+                    .build();
+            home.submit(new HomeLeader.Request(name, delete, result -> running.remove(name)));
+        }
+    }
+}
