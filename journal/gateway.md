@@ -151,6 +151,18 @@ hold it wide open. The last delay was not memory at all: Netty accepts 16 connec
 
 Netty's idle handler took a 15 MB reply for one write that never ended, and cut off a steady reader. Output now leaves in slices, and each counts as progress.
 
+The counting and the window cost little. With one thread, on the same servers and in turn, four warm rounds of gateway CPU in µs:
+
+| | Before | After |
+|---|---|---|
+| HTTP, 100 results | 80, 72, 60, 71 | 83, 66, 55, 70 |
+| GEOPOS, pipelined | 14.2, 13.7, 11.8, 11.6 | 16.0, 13.2, 15.5, 12.7 |
+
+## Gzip
+
+Go's client and Python's requests ask for gzip by default, so packing every reply would tax most callers' everyday searches. Replies are packed from 32 KiB,
+which is above an answer of 100 items, at zlib's fastest level. An answer of 4.6 MB came to 1.4 MB. We did not measure other levels or thresholds.
+
 ## Redis's geometry
 
 Redis's radius alone does not give Redis's distances, since Redis also snaps positions to a grid. We store the exact position and

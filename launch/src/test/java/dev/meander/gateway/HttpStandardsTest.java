@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -45,7 +46,7 @@ class HttpStandardsTest {
         for (String path : List.of("/healthz", "/nowhere", NEAR)) {
             String date = raw("GET " + path, "").replaceFirst("(?s).*?\r\ndate: (\\w+, \\d\\d .*? GMT)\r\n.*", "$1");
             assertThat(ZonedDateTime.parse(date, DateTimeFormatter.RFC_1123_DATE_TIME))
-                    .isCloseTo(ZonedDateTime.now(), within(1, MINUTES));
+                    .isCloseTo(ZonedDateTime.now(ZoneOffset.UTC), within(1, MINUTES));
         }
     }
 

@@ -30,7 +30,7 @@ class SlowCallersTest {
     private Gateway gateway;
     private Http http;
 
-    private record Stall(String name, boolean redis, String sent) {
+    record Stall(String name, boolean redis, String sent) {
         @Override
         public String toString() {
             return name;
