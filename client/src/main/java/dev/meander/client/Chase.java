@@ -1,5 +1,7 @@
 package dev.meander.client;
 
+import static dev.meander.protocol.Clocks.USABLE_RETENTION;
+
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Fetched;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the items of which a query has seen a note but no copy, since they may have moved into ground already read.
@@ -24,10 +27,16 @@ final class Chase extends Fetch {
     private final Map<ItemName, Note> newest = new LinkedHashMap<>();
     private List<Chunk> caught = new ArrayList<>();
     private Runnable onEnd = () -> {};
-    private long beganNanos;
+    private final NoteWindow window;
 
-    Chase(Scope scope, Trace trace, Search search, Results results) {
+    /** An item whose note has been forgotten, and the shortest time for which such a note is sure to have been kept. */
+    private @Nullable ItemName untraced;
+
+    private double keptNanos = Double.MAX_VALUE;
+
+    Chase(Scope scope, Trace trace, Search search, Results results, NoteWindow window) {
         super(scope, trace);
+        this.window = window;
         this.search = search;
         this.results = results;
     }
@@ -48,8 +57,7 @@ final class Chase extends Fetch {
     }
 
     /** Starts, once all the query's ground has been read. */
-    void run(long beganNanos, Runnable onEnd) {
-        this.beganNanos = beganNanos;
+    void run(Runnable onEnd) {
         this.onEnd = onEnd;
         newest.forEach((name, note) -> {
             if (!results.has(name)) {
@@ -93,13 +101,9 @@ final class Chase extends Fetch {
         }
         // The key's note has been forgotten. That is harmless only if the note was complete before the query began.
         Route route = cluster.map.route(want.key);
-        long retentionMillis = route == null ? 0 : route.range().getRetentionMs();
-        if (cluster.loop.nanos() - beganNanos >= SAFE_SHARE * retentionMillis * 1e6) {
-            fail(MeanderException.onLoop(
-                    ErrorCode.UNAVAILABLE,
-                    "the search ran for longer than servers remember moves (notes.retention-ms), and lost track of "
-                            + want.name));
-        }
+        untraced = want.name;
+        keptNanos = Math.min(
+                keptNanos, route == null ? 0 : USABLE_RETENTION * route.range().getRetentionMs() * 1e6);
         return true;
     }
 
@@ -114,6 +118,22 @@ final class Chase extends Fetch {
 
     @Override
     void finished() {
-        onEnd.run();
+        if (untraced == null) {
+            onEnd.run();
+            return;
+        }
+        window.askElapsed(elapsedNanos -> {
+            if (scope.hasEnded()) {
+                return;
+            }
+            if (elapsedNanos < keptNanos) {
+                onEnd.run();
+            } else {
+                scope.fail(MeanderException.onLoop(
+                        ErrorCode.UNAVAILABLE,
+                        "the search ran for longer than servers remember moves (notes.retention-ms), and lost track of "
+                                + untraced));
+            }
+        });
     }
 }

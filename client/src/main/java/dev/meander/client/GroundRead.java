@@ -152,6 +152,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
         trace.asked(peer, hedge);
         Ask ask = new Ask(peer, work, cluster.loop.nanos(), hedges);
         long delay = cluster.hedgeDelay.nanos();
+        cluster.keepAlive.reading(route, peer, ask.sentNanos);
         ask.timed = small;
         ask.reviewNanos = ask.sentNanos + (small ? delay : Math.max(BULK_HEDGE_NANOS, 4 * delay));
         asks.add(ask);

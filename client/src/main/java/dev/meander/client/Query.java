@@ -48,6 +48,9 @@ class Query extends GroundRead<Piece> {
     private boolean paging;
     private boolean asked;
 
+    /** Replies that came after their leases may have ended. One may be a pause; more are a slow link. */
+    private int lateReplies;
+
     /** A server that is told no spans would load again the ranges that it has already answered for. */
     private boolean metColdGround;
 
@@ -58,7 +61,7 @@ class Query extends GroundRead<Piece> {
         this.onEnd = onEnd;
         this.narrowedTo = results.area();
         this.ground = new OpenGround(narrowedTo);
-        this.window = new NoteWindow(cluster.loop, cluster.hedgeDelay);
+        this.window = new NoteWindow(cluster);
     }
 
     @Override
@@ -74,7 +77,7 @@ class Query extends GroundRead<Piece> {
             if (chase == null) {
                 onEnd.run();
             } else {
-                chase.run(window.beganNanos(), onEnd);
+                chase.run(onEnd);
             }
         }
     }
@@ -174,8 +177,10 @@ class Query extends GroundRead<Piece> {
         // A server gives hints only for spans that were named.
         boolean named = withSpans || wasRefused() || metColdGround;
         asked = true;
-        QueryRequest.Builder request =
-                request().setWindowMicros(window.microsToAsk(sole)).setLaterPage(paging);
+        QueryRequest.Builder request = request()
+                .setWindowMicros(window.microsToAsk(peer, sole))
+                .setLaterPage(paging)
+                .setOneRange(lateReplies > 1);
         ground.begun().forEach(request::addReadUpTo);
         if (sole) {
             request.setPageBytes(IntMath.saturatedMultiply(request.getPageBytes(), PAGES_IN_SOLE_REPLY));
@@ -209,6 +214,27 @@ class Query extends GroundRead<Piece> {
 
     @Override
     void received(Ask ask, Message message) {
+        long goodForNanos = message.getQueryReply().getGoodForNanos();
+        if (goodForNanos != 0 && cluster.loop.nanos() - ask.sentNanos >= goodForNanos) {
+            lateReplies++;
+            return;
+        }
+        if (!window.needsWitness(ask.peer, message, !asks.isEmpty())) {
+            timed(ask, message, window.elapsed(ask.peer, message, ask.sentNanos));
+            return;
+        }
+        // Meanwhile the ask keeps its ground claimed.
+        asks.add(ask);
+        window.vouchFor(ask.peer, message, elapsedNanos -> {
+            if (!hasEnded() && asks.remove(ask)) {
+                timed(ask, message, elapsedNanos);
+                resume();
+            }
+        });
+    }
+
+    /** {@code elapsedNanos}: the most that had passed since the query began when the reply was read, by a server's clock. */
+    private void timed(Ask ask, Message message, long elapsedNanos) {
         QueryReply reply = message.getQueryReply();
         ask.peer.reportLoad(reply.getLoad());
         metColdGround |= reply.getCold();
@@ -221,7 +247,7 @@ class Query extends GroundRead<Piece> {
             useful = useful || ground.overlaps(span);
         }
         boolean pageFull = reply.getPageFull() && search.limit == 0;
-        if (useful && !take(ask, reply, answered)) {
+        if (useful && !take(ask, message, answered, elapsedNanos)) {
             if (window.keepsMissing()) {
                 noteRefusal("its replies do not reach back to the start of the search");
                 refusedBy(ask.peer, reply.getHintsList());
@@ -238,9 +264,10 @@ class Query extends GroundRead<Piece> {
     }
 
     /** False if the reply had to be thrown away. */
-    private boolean take(Ask ask, QueryReply reply, List<Span> answered) {
+    private boolean take(Ask ask, Message message, List<Span> answered, long elapsedNanos) {
+        QueryReply reply = message.getQueryReply();
         boolean first = window.isUnused();
-        NoteWindow.Verdict verdict = window.judge(reply.getWindowMicros(), ask.sentNanos);
+        NoteWindow.Verdict verdict = window.judge(ask.peer, message, ask.sentNanos, elapsedNanos);
         if (verdict == NoteWindow.Verdict.TOO_SHORT) {
             return false;
         }
@@ -270,7 +297,7 @@ class Query extends GroundRead<Piece> {
         progressed(paging || reply.getPageFull());
         if (reply.getNotesCount() > 0 && !(first && ground.isEmpty())) {
             if (chase == null) {
-                chase = new Chase(scope, trace, search, results);
+                chase = new Chase(scope, trace, search, results, window);
             }
             chase.note(reply.getNotesList());
         }

@@ -9,6 +9,7 @@ import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -70,11 +71,17 @@ public final class Node {
     private final LocateService locator;
     private final Relay relay;
     private final RecoveryService recovery;
+    private final int clockId;
+
+    /** This machine, once a peer on another has been heard; until then 0, as a pause would stop the whole cluster. */
+    private int sharedMachine;
+
     private boolean stopped;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
         this.loop = loop;
+        this.clockId = loop.random().nextInt() | 1;
         this.network = network;
         SavedState saved = SavedState.read(disk.recover(), loop.random());
         ClusterMap map = new ClusterMap(loop.random().nextLong());
@@ -175,7 +182,8 @@ public final class Node {
         if (stopped) {
             return;
         }
-        Caller reply = new Caller(link, message.getCall(), host.cluster(), services.clock());
+        Arrival arrival = Arrival.of(link, message, loop.nanos(), sharedMachine, clockId);
+        Caller reply = new Caller(link, message.getCall(), host.cluster(), services.clock(), arrival);
         if (link.access().compareTo(accessFor(message)) < 0) {
             reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that"));
         } else if (message.getCluster() != host.cluster() && message.getCluster() != 0 && host.cluster() != 0) {
@@ -207,6 +215,9 @@ public final class Node {
             case STEP -> steps.handle(message.getStep(), reply);
             case PEER -> {
                 services.clock().observe(message.getClock());
+                if (message.getMachine() != loop.machine()) {
+                    sharedMachine = loop.machine();
+                }
                 replicas.receive(message.getPeer());
             }
             case SNAPSHOT -> replicas.receive(message.getSnapshot(), reply);

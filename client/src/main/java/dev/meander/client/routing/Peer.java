@@ -143,11 +143,6 @@ public final class Peer {
         return observedNanos != NEVER && clock == null;
     }
 
-    /** Whether its clock can time a query that began then. */
-    public boolean hasClockBefore(long nanos) {
-        return clock != null && clock.leastAt(nanos) != RemoteClock.UNKNOWN;
-    }
-
     /** The age of the latest reading of its clock, or 0 if there is none. */
     public long clockAgeNanos(long now) {
         return clock == null ? 0 : now - clock.observedNanos();

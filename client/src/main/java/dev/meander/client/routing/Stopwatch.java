@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times one query by the clocks of servers, since this process's own may stand still in a pause of its machine.
@@ -62,7 +63,7 @@ public final class Stopwatch {
 
     /** Lets the query begin at the instant that this reply was read at, if its server's clock is of any use. */
     public void beginAt(Peer peer, Message reply) {
-        if (!isWitness(peer) && peer.isTimeOf(reply)) {
+        if (peer.isTimeOf(reply)) {
             origins.put(peer.clock, reply.getNanos());
         }
     }
@@ -80,21 +81,22 @@ public final class Stopwatch {
         return elapsed;
     }
 
-    /** As {@link #elapsed}, for a reply from a server that is no witness yet. It takes a round trip to one that is. */
+    /** As {@link #elapsed}, with a round trip to another witness, whose origin may be the better or the only one. */
     public void vouchFor(Peer peer, Message reply, LongConsumer onElapsed) {
-        ask(elapsed -> {
+        ask(peer, elapsed -> {
             if (elapsed != UNWITNESSED && peer.isTimeOf(reply)) {
-                origins.putIfAbsent(peer.clock, reply.getNanos() - elapsed);
+                origins.merge(peer.clock, reply.getNanos() - elapsed, Math::max);
             }
-            onElapsed.accept(elapsed);
+            onElapsed.accept(Math.min(elapsed, elapsed(peer, reply, checkedNanos)));
         });
     }
 
-    /** Finds out, later, the most time that has passed until now on any clock; or {@link #UNWITNESSED}. */
-    public void ask(LongConsumer onElapsed) {
+    /** Finds out, later, the most time that has passed until now on any clock; or {@link #UNWITNESSED}. {@code except} is asked only if it is the only witness. */
+    public void ask(@Nullable Peer except, LongConsumer onElapsed) {
         long now = loop.nanos();
-        List<Peer> witnesses = peers.all()
-                .filter(this::isWitness)
+        List<Peer> all = peers.all().filter(this::isWitness).toList();
+        List<Peer> witnesses = all.stream()
+                .filter(peer -> all.size() == 1 || !peer.equals(except))
                 .sorted(Comparator.comparing((Peer peer) -> peer.isDown(now))
                         .thenComparingLong(peer -> now - peer.heardNanos))
                 .limit(WITNESSES_ASKED)

@@ -35,8 +35,14 @@ public record Arrival(long nanos, long sentNanos, @Nullable RemoteClock callerCl
      * @param endNanos the lease's end by this server's clock, which is {@code termNanos} after it was asked for
      */
     public boolean isCoveredBy(long endNanos, long termNanos) {
+        return marginNanos(endNanos, termNanos) > 0;
+    }
+
+    /** For how long after the request was sent, by the caller's clock, the lease is sure to be good. */
+    public long marginNanos(long endNanos, long termNanos) {
         long askedNanos = endNanos - termNanos;
-        return askedNanos > nanos || (callerClock != null && sentNanos - callerClock.leastAt(askedNanos) < termNanos);
+        long ageNanos = callerClock == null ? termNanos : sentNanos - callerClock.leastAt(askedNanos);
+        return termNanos - (askedNanos > nanos ? Math.min(0, ageNanos) : ageNanos);
     }
 
     /** Lets the caller check its own clock against this one. A search has already put in the instant that it read at. */

@@ -7,9 +7,11 @@ import dev.meander.wire.Message;
 import java.util.function.Consumer;
 
 /** Whoever waits for the reply to one request. */
-public record Caller(Link link, long call, long cluster, VersionClock clock) implements Consumer<Message.Builder> {
+public record Caller(Link link, long call, long cluster, VersionClock clock, Arrival arrival)
+        implements Consumer<Message.Builder> {
     @Override
     public void accept(Message.Builder reply) {
+        arrival.stamp(reply);
         Message message =
                 reply.setCall(call).setCluster(cluster).setClock(clock.now()).build();
         if (message.getSerializedSize() <= Link.MAX_MESSAGE_BYTES) {

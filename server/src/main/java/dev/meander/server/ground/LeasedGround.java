@@ -7,6 +7,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.index.Ground;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Arrival;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.QueryReply;
@@ -23,13 +24,24 @@ final class LeasedGround implements Ground {
 
     private final Replicas replicas;
     private final long nowNanos;
+
+    private final Arrival arrival;
+    private final Runnable onRenewed;
+
+    /** Several ranges are read at one instant only if the caller's clock can confirm that all their leases were good then. */
+    private final boolean oneRange;
+
     private final boolean anywhere;
     private final List<Span> asked;
     private final List<Replica> used = new ArrayList<>(4);
     private boolean metColdRange;
+    private boolean metOldLease;
     private boolean metGap;
 
-    LeasedGround(Replicas replicas, QueryRequest request, long nowNanos) {
+    LeasedGround(Replicas replicas, QueryRequest request, long nowNanos, Arrival arrival, Runnable onRenewed) {
+        this.arrival = arrival;
+        this.onRenewed = onRenewed;
+        this.oneRange = request.getOneRange() || arrival.callerClock() == null;
         this.replicas = replicas;
         this.nowNanos = nowNanos;
         this.anywhere = request.getSpansCount() == 0;
@@ -46,6 +58,26 @@ final class LeasedGround implements Ground {
 
     List<Replica> used() {
         return used;
+    }
+
+    /** Whether the search wanted ground whose lease is being renewed for it. */
+    boolean metOldLease() {
+        return metOldLease;
+    }
+
+    /** See {@code QueryReply.good_for_nanos}. */
+    long goodForNanos() {
+        long least = Long.MAX_VALUE;
+        for (Replica replica : used) {
+            least = Math.min(least, arrival.marginNanos(replica.leaseEndNanos(), replica.leaseNanos()));
+        }
+        return used.size() > 1 ? least : 0;
+    }
+
+    private boolean isCovered(Replica replica) {
+        boolean covers = replica.covers(arrival, onRenewed);
+        metOldLease |= !covers;
+        return covers;
     }
 
     boolean metColdRange() {
@@ -73,9 +105,11 @@ final class LeasedGround implements Ground {
                 if (replica == null || !replica.span().start().isBefore(to)) {
                     break;
                 }
-                if (replica.mayAnswer(nowNanos)) {
+                if (replica.mayAnswer(nowNanos) && isCovered(replica)) {
                     // One load at a time: a search may meet more cold ranges than memory can hold.
-                    if ((!metColdRange || replica.state().resident()) && replica.use(nowNanos)) {
+                    if ((!oneRange || used.isEmpty() || used.contains(replica))
+                            && (!metColdRange || replica.state().resident())
+                            && replica.use(nowNanos)) {
                         if (!used.contains(replica)) {
                             used.add(replica);
                         }

@@ -193,7 +193,8 @@ public final class QueryQueue {
         }
     }
 
-    private void unpark() {
+    /** Runs the reads that wait for rows or for a lease again. */
+    void unpark() {
         while (!parked.isEmpty()) {
             Waiting read = parked.removeLast();
             read.lane.ready.addFirst(read);

@@ -2,6 +2,7 @@ package dev.meander.server.ground;
 
 import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
 import static dev.meander.index.Searcher.MAX_LIMIT;
+import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
@@ -18,6 +19,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica;
@@ -71,7 +73,7 @@ public final class QueryService {
             reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
-        QueryQueue.Read read = (now, waited, mayWait) -> search(request, area, now, waited, mayWait);
+        QueryQueue.Read read = (now, waited, mayWait) -> search(request, area, reply.arrival(), now, waited, mayWait);
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
         } else if (queue.isPressed() && isAtCrowd(request, area)) {
@@ -90,7 +92,7 @@ public final class QueryService {
 
     public void fetch(FetchRequest request, Caller reply) {
         if (request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
-            queue.submit((now, waited, mayWait) -> fetch(request, now, mayWait), reply);
+            queue.submit((now, waited, mayWait) -> fetch(request, reply.arrival(), now, mayWait), reply);
         } else {
             reply.accept(Wire.failed(Failure.Code.INVALID, "malformed layer or id"));
         }
@@ -118,10 +120,13 @@ public final class QueryService {
     }
 
     private Message.@Nullable Builder search(
-            QueryRequest request, Area area, long nowNanos, long waitedNanos, boolean mayWait) {
-        LeasedGround ground = new LeasedGround(replicas, request, nowNanos);
+            QueryRequest request, Area area, Arrival arrival, long nowNanos, long waitedNanos, boolean mayWait) {
+        LeasedGround ground = new LeasedGround(replicas, request, nowNanos, arrival, queue::unpark);
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
+        if (ground.metOldLease() && mayWait) {
+            return null;
+        }
         if (ground.metColdRange() && !ground.used().isEmpty()) {
             // Waiting for all of it could be waiting for more than memory holds.
             reply.setCold(true);
@@ -156,8 +161,9 @@ public final class QueryService {
         double repeated = request.getWindowMicros() > SOLE_WINDOW ? Math.min(micros, REPEATED_MICROS) : 0;
         int ranges = ground.used().size();
         ground.used().forEach(replica -> replica.recordRead(area, micros / ranges, repeated / ranges));
+        reply.setGoodForNanos(ground.goodForNanos());
         services.counters().count(QUERIES);
-        return Message.newBuilder().setQueryReply(reply.setLoad(queue.load()));
+        return Message.newBuilder().setNanos(nowNanos).setQueryReply(reply.setLoad(queue.load()));
     }
 
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
@@ -214,7 +220,7 @@ public final class QueryService {
         }
     }
 
-    private Message.@Nullable Builder fetch(FetchRequest request, long nowNanos, boolean mayWait) {
+    private Message.@Nullable Builder fetch(FetchRequest request, Arrival arrival, long nowNanos, boolean mayWait) {
         FetchReply.Builder reply = FetchReply.newBuilder();
         int bytes = 0;
         for (Place place : request.getPlacesList()) {
@@ -223,7 +229,7 @@ public final class QueryService {
             Replica replica = Span.GROUND.contains(key) ? replicas.owning(key) : null;
             boolean leased = replica != null && replica.kind() == RangeKind.GROUND && replica.mayAnswer(nowNanos);
             Fetched fetched;
-            if (replica != null && leased && replica.use(nowNanos)) {
+            if (replica != null && leased && replica.use(nowNanos) && replica.covers(arrival, queue::unpark)) {
                 fetched = ((GroundState) replica.state()).fetch(place.getCell(), name, place.getVersion());
 
             } else if (leased && mayWait) {

@@ -169,14 +169,16 @@ final class Merger {
     }
 
     /**
-     * Whether a frozen replica is sure to miss no write. The merged range's writes wait for this server as long as the
+     * Until when a frozen replica is sure to miss no write. The merged range's writes wait for this server as long as the
      * absorbing replica here holds a lease, and that one has not come to the merge yet.
      */
-    static boolean holdsUpWrites(Replica right, long nowNanos) {
+    static long holdsUpWritesUntil(Replica right) {
         Replica left = right.replicas().get(right.descriptor().getFrozenInto());
         return left != null
-                && left.descriptor().getGeneration() <= right.descriptor().getFrozenAt()
-                && left.reader.lease.remainingNanos(nowNanos) > 0;
+                        && left.descriptor().getGeneration()
+                                <= right.descriptor().getFrozenAt()
+                ? left.reader.lease.endNanos()
+                : 0;
     }
 
     /** Tells the absorbing range's leader, if this replica's freeze is on the disk. */

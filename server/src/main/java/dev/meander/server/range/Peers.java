@@ -203,6 +203,7 @@ final class Peers {
                             address,
                             Message.newBuilder()
                                     .setClock(services.clock().now())
+                                    .setMachine(services.loop().machine())
                                     .setPeer(batch));
         }
     }

@@ -33,6 +33,16 @@ final class Reader {
     private long reportedGeneration;
     private boolean reportedWork;
 
+    /** When it last asked for a lease. */
+    private long askedNanos;
+
+    /** Requests wait for a lease that is asked for after this moment, and for {@link #onRenewed} to say that it has come. */
+    private long awaitedNanos;
+
+    private @Nullable Runnable onRenewed;
+
+    private boolean askDue;
+
     Reader(Replica replica) {
         this.replica = replica;
         this.raft = replica.raft();
@@ -83,10 +93,32 @@ final class Reader {
         return !standing.backing.ended;
     }
 
+    /** Asks for a lease in the next round, unless one that was asked for after the arrival may be on its way. */
+    void renewAfter(long arrivedNanos, Runnable renewed) {
+        awaitedNanos = onRenewed == null ? arrivedNanos : Math.min(awaitedNanos, arrivedNanos);
+        onRenewed = renewed;
+        long waitedNanos = replica.services().loop().nanos() - askedNanos;
+        if (askedNanos <= arrivedNanos
+                || waitedNanos >= replica.services().settings().nanos(Setting.TICK_MS)) {
+            askDue = true;
+            replica.wake();
+        }
+    }
+
+    private void announceIfRenewed() {
+        Runnable renewed = onRenewed;
+        if (renewed != null && lease.endNanos() - replica.leaseNanos() > awaitedNanos) {
+            onRenewed = null;
+            renewed.run();
+        }
+    }
+
     /** After entries have been applied, or the leader has changed. */
     void progressed() {
         long generation = replica.descriptor().getGeneration();
-        boolean news = raft.term() != reportedTerm || generation != reportedGeneration;
+        announceIfRenewed();
+        boolean news = askDue || raft.term() != reportedTerm || generation != reportedGeneration;
+        askDue = false;
         if (news || (replica.applied() > reported && !raft.isLeader())) {
             report(news, Urgency.ROUND);
         }
@@ -116,6 +148,7 @@ final class Reader {
         replica.contacts.back(askedNanos);
         lease.granted(index, askedNanos + replica.leaseNanos());
         lease.applied(replica.applied());
+        announceIfRenewed();
     }
 
     private void report(boolean ask, Urgency urgency) {
@@ -142,7 +175,8 @@ final class Reader {
                 lease.giveUp();
                 report.setReleasedAt(replica.descriptor().getGeneration());
             } else if (!Mover.isWarmingUp(replica)) {
-                report.setTicket(replica.services().loop().nanos() ^ salt);
+                askedNanos = replica.services().loop().nanos();
+                report.setTicket(askedNanos ^ salt);
             }
             reportedTerm = replica.appliedTerm();
             reportedGeneration = replica.descriptor().getGeneration();

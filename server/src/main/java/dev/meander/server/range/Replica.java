@@ -9,6 +9,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.Command;
@@ -116,10 +117,28 @@ public final class Replica {
         return role.leadership();
     }
 
-    /** Whether it may answer queries now. Check after the request has arrived, and then read. */
+    /** Whether it holds a lease, by this server's clock. To answer a request, that must also {@link #covers cover} it. */
     public boolean mayAnswer(long nowNanos) {
-        return reader.lease.remainingNanos(nowNanos) > 0
-                && (descriptor.getFrozenInto() == 0 || Merger.holdsUpWrites(this, nowNanos));
+        return nowNanos < leaseEndNanos();
+    }
+
+    /** Until when it may answer, by this server's clock. */
+    public long leaseEndNanos() {
+        long own = reader.lease.endNanos();
+        return descriptor.getFrozenInto() == 0 ? own : Math.min(own, Merger.holdsUpWritesUntil(this));
+    }
+
+    /** Whether its lease is recent enough for this request. If not, it asks for a newer, and runs the task on getting it. */
+    public boolean covers(Arrival arrival, Runnable onRenewed) {
+        boolean covers = arrival.isCoveredBy(leaseEndNanos(), leaseNanos());
+        if (!covers) {
+            reader.renewAfter(arrival.nanos(), onRenewed);
+            Replica absorbing = replicas.get(descriptor.getFrozenInto());
+            if (absorbing != null) {
+                absorbing.reader.renewAfter(arrival.nanos(), onRenewed);
+            }
+        }
+        return covers;
     }
 
     /** Whether its rows are in memory; if not, they will be soon. */
@@ -215,7 +234,7 @@ public final class Replica {
         return raft.termAt(applied());
     }
 
-    long leaseNanos() {
+    public long leaseNanos() {
         return descriptor.getLeaseMs() * 1_000_000L;
     }
 

@@ -25,7 +25,7 @@ class CallerTest {
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(link, 7, 1, clock)
+        new Caller(link, 7, 1, clock, new Arrival(0, 0, null, 0))
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 

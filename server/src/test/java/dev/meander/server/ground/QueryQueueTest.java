@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.RemoteClock;
+import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class QueryQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
-    private final Caller caller = new Caller(host, 1, 1, clock);
+    private final Caller caller = new Caller(host, 1, 1, clock, new Arrival(0, 0, null, 0));
     private final QueryQueue queue =
             new QueryQueue(new Services(1, host, null, null, null, clock, new Counters()), () -> 1, () -> 0);
     private final List<String> events = new ArrayList<>();

@@ -13,6 +13,8 @@ public enum Fault {
     PAUSE,
     /** A pause in the middle of a task. */
     STUMBLE,
+    /** A server's or a client's whole machine is paused, and its clocks stop. */
+    SUSPEND,
     /** A server's work takes time, so that its slices end in the middle of a round. */
     SLOW_WORK,
     /** A server loses power, pauses or is cut off just as it takes part in a rare step. */

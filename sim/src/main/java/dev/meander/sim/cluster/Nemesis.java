@@ -36,6 +36,7 @@ public final class Nemesis {
     private final World world;
     private final SimNetwork network;
     private final Meddler meddler;
+    private final Suspensions suspensions;
     private final List<Town> towns;
     private final long longestNanos;
     private final List<Runnable> repairs = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class Nemesis {
         this.world = cluster.world;
         this.network = cluster.network;
         this.meddler = meddler;
+        this.suspensions = new Suspensions(cluster);
         this.towns = towns;
         this.longestNanos = longestNanos;
         this.moments = Stream.generate(() -> world.pick(Ambush.MOMENTS))
@@ -73,6 +75,8 @@ public final class Nemesis {
             case POWER_LOSS -> stop(victim, true);
             case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
             case PAUSE -> pause(anyProcess(victim));
+            case SUSPEND ->
+                later(suspensions.suspend(world.chance(0.3) ? world.pick(cluster.clients).computer : victim.computer));
             case STUMBLE -> stumble(anyProcess(victim));
             case SLOW_WORK -> later(victim.loop().dawdle());
             case ISOLATION -> later(isolate(victim, world.chance(0.3)));

@@ -94,18 +94,18 @@ public final class SimLoop implements Loop {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        long missedBefore = computer.missedNanos();
-        at(world.now() + Math.max(turnNanos, computer.trueDuration(delayNanos)), () -> postpone(task, missedBefore));
+        runAfter(world.now() - computer.missedNanos() + Math.max(turnNanos, computer.trueDuration(delayNanos)), task);
     }
 
-    /** A timer stands still with its clock. */
-    private void postpone(Runnable task, long missedBefore) {
-        long missed = computer.missedNanos();
-        if (missed == missedBefore) {
-            task.run();
-        } else {
-            at(world.now() + missed - missedBefore, () -> postpone(task, missed));
-        }
+    /** A timer stands still with its clock, so it is due once the machine has been awake for so long in all. */
+    private void runAfter(long awakeNanos, Runnable task) {
+        at(awakeNanos + computer.missedNanos(), () -> {
+            if (world.now() - computer.missedNanos() >= awakeNanos) {
+                task.run();
+            } else {
+                runAfter(awakeNanos, task);
+            }
+        });
     }
 
     /** Runs the task in this process at a true time, or as soon after as it is not paused. */
