@@ -54,13 +54,6 @@ public interface Disk {
      */
     <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged);
 
-    /** For a caller that cannot go on without the rows. */
-    default <T extends RowReader> void read(Span span, T reader, Consumer<T> done) {
-        read(span, reader, done, () -> {
-            throw new DamagedDiskException("rows of " + span + " have a wrong checksum");
-        });
-    }
-
     /**
      * Sets the one listener, which hears of the keys of each block of rows that fails its checksum. They cannot be read
      * until {@link Changes#deleteRows} has erased them. All other keys are unharmed.

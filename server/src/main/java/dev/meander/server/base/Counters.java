@@ -33,6 +33,7 @@ public final class Counters {
         REPLICA_MOVES,
         REPLICA_MOVES_ABANDONED,
         REPLICAS_REMOVED,
+        BAD_BLOCKS,
         SNAPSHOTS_SENT,
         SNAPSHOTS_INSTALLED,
         SNAPSHOTS_OVERLAPPING,

@@ -37,6 +37,7 @@ final class Applier {
         long before = applied;
         while (applied < raft.commit()
                 && replica.standing == Standing.ACTIVE
+                && !replica.isQuarantined()
                 && !replicas.residency.isLoading(replica)) {
             if (applied > before && replicas.rounds.isSliceOver()) {
                 replica.wake();

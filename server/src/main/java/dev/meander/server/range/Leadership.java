@@ -84,7 +84,7 @@ public final class Leadership {
         if (!replica.replicas().persistence.hasRoom() || !majorityHasRoom()) {
             return refusal(Failure.Code.UNAVAILABLE, "takes no writes while its disks are full");
         }
-        if (raft.transferring() || !raft.hasQuorum() || freeze.isOn()) {
+        if (raft.transferring() || !raft.hasQuorum() || freeze.isOn() || replica.isQuarantined()) {
             return replica.notLeader();
         }
         if (unappliedBytes > MAX_UNAPPLIED_BYTES) {

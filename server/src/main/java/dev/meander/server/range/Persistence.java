@@ -131,13 +131,13 @@ public final class Persistence {
         }
     }
 
-    /** Reads the rows as they are now. Not to be called in the middle of applying an entry. */
-    <T extends Disk.RowReader> void read(Replica replica, T reader, Consumer<T> done) {
+    /** Reads the rows as they are now, as {@link Disk#read} does. Not to be called in the middle of applying an entry. */
+    <T extends Disk.RowReader> void read(Replica replica, T reader, Consumer<T> done, Runnable damaged) {
         Span span = replica.span();
         if (replica.unsaved) {
             checkpoint();
         }
-        disk.read(span, reader, done);
+        disk.read(span, reader, done, damaged);
     }
 
     void tick(long nowNanos) {

@@ -124,7 +124,7 @@ public final class Replica {
 
     /** Until when it may answer, by this server's clock. */
     public long leaseEndNanos() {
-        long own = reader.lease.endNanos();
+        long own = isQuarantined() ? 0 : reader.lease.endNanos();
         return descriptor.getFrozenInto() == 0 ? own : Math.min(own, Merger.holdsUpWritesUntil(this));
     }
 
@@ -139,6 +139,11 @@ public final class Replica {
             }
         }
         return covers;
+    }
+
+    /** Whether it has lost rows to a bad block, and waits for another replica's. See {@link Quarantine}. */
+    public boolean isQuarantined() {
+        return replicas.quarantine.affects(span);
     }
 
     /** Whether its rows are in memory; if not, they will be soon. */
@@ -196,7 +201,11 @@ public final class Replica {
         boolean lost = role.lacksMajority(services.loop().nanos());
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
-                .setMessage("range " + id() + (lost ? " has no majority" : " is not led here") + whyStuck())
+                .setMessage("range " + id()
+                        + (lost
+                                ? " has no majority"
+                                : isQuarantined() ? " has a damaged copy here" : " is not led here")
+                        + whyStuck())
                 .addHints(hint())
                 .build();
     }
@@ -275,7 +284,8 @@ public final class Replica {
     }
 
     void receive(RaftMessage message) {
-        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && replicas.residency.isAwaited(this)) {
+        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW
+                && (replicas.residency.isAwaited(this) || isQuarantined())) {
             // It could serve nothing until its rows are in. The leader asks again each tick, and then keeps the range.
             return;
         }
@@ -359,10 +369,13 @@ public final class Replica {
     /** Jumps to a snapshot. */
     void restore(ReplicaRecord record, RangeState next) {
         resign();
-        raft.restore(
-                record.getRaft().getBaseIndex(),
-                record.getRaft().getBaseTerm(),
-                record.getRange().getMembers());
+        // A quarantined replica's log may be ahead of the snapshot, and then only its rows are replaced.
+        if (record.getRaft().getBaseIndex() > raft.commit()) {
+            raft.restore(
+                    record.getRaft().getBaseIndex(),
+                    record.getRaft().getBaseTerm(),
+                    record.getRange().getMembers());
+        }
         applier.jumpTo(record.getRaft().getBaseIndex());
         replaceState(next);
         if (record.getRange().getGeneration() > descriptor.getGeneration()) {

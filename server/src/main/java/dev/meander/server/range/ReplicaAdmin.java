@@ -48,9 +48,13 @@ public final class ReplicaAdmin {
         return replica.record();
     }
 
-    /** Reads its rows as they are now. */
+    /** Reads its rows as they are now. A read that meets a bad block ends only if the reader salvages. */
     public void read(Replica replica, Disk.RowReader reader, Runnable done) {
-        replicas.persistence.read(replica, reader, read -> done.run());
+        replicas.persistence.read(replica, reader, read -> done.run(), () -> {
+            if (reader.salvages()) {
+                done.run();
+            }
+        });
     }
 
     public void whenSaved(Runnable saved) {
@@ -90,6 +94,7 @@ public final class ReplicaAdmin {
             return false;
         }
         replaced.forEach(replicas::destroy);
+        ranges.forEach(range -> replicas.erase(Wire.span(range)));
         replicas.persistence.changes().addAll(rows);
         for (int i = 0; i < ranges.size(); i++) {
             RangeDescriptor range = ranges.get(i);

@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.meander.server.base.Counters.Event.BAD_BLOCKS;
 import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
 import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +17,7 @@ import dev.meander.server.range.Replica.Standing;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Absent;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -54,6 +56,7 @@ public final class Replicas {
     public final RollbackDetector rollback;
     final Peers peers;
     final Residency residency;
+    final Quarantine quarantine = new Quarantine();
     public final Strain strain;
     final SnapshotSender snapshotSender;
 
@@ -104,6 +107,7 @@ public final class Replicas {
         }
         // That checkpoint also writes their pending changes into their own records again.
         saved.pendingRecords().forEach(persistence.changes()::deleteRecord);
+        disk.onDamage(this::damaged);
     }
 
     public Persistence persistence() {
@@ -237,6 +241,9 @@ public final class Replicas {
             }
             residency.tick(now);
         }
+        if (confirmed()) {
+            quarantine.outside(all().stream().map(Replica::span)).forEach(this::erase);
+        }
         inbox.tick(now);
         snapshotReceiver.tick(now);
         persistence.tick(now);
@@ -248,8 +255,48 @@ public final class Replicas {
         }
         if (replica.standing == Standing.ACTIVE && (evenIfIdle || !replica.idle)) {
             replica.tick(nowNanos);
+            mend(replica);
         }
         stirring |= !replica.idle;
+    }
+
+    /** Works on what the replica may have lost to a bad block, of rows or at the end of the log. */
+    private void mend(Replica replica) {
+        if (replica.isQuarantined()) {
+            Quarantine.seekRepair(
+                    replica.raft(),
+                    replica.self(),
+                    services.loop().random(),
+                    voter -> peers.to(Ids.nodeOf(voter))
+                            .addAbsent(
+                                    Absent.newBuilder().setRange(replica.id()).setReplica(replica.self())));
+            replica.wake();
+        }
+        if (replica.raft().isDoubtful()) {
+            // So that a checkpoint follows the end of the doubt.
+            persistence.changed(replica);
+            if (replica.raft().members().getVotersList().stream()
+                    .anyMatch(voter -> rollback.vouchedFirstHandBy(Ids.nodeOf(voter)))) {
+                replica.raft().endDoubt();
+            }
+        }
+    }
+
+    private void damaged(Span keys) {
+        services.counters().count(BAD_BLOCKS);
+        quarantine.add(keys);
+        List<Replica> hit =
+                overlapping(keys).stream().filter(Replica::isQuarantined).toList();
+        LOG.warn(
+                "the disk has lost rows of the ranges {}; they are copied again from other servers",
+                hit.stream().map(Replica::id).toList());
+        hit.forEach(Replica::wake);
+    }
+
+    /** Deletes the span's rows with the next checkpoint. */
+    void erase(Span span) {
+        persistence.changes().deleteRows(span);
+        quarantine.erased(span);
     }
 
     /** Gives the replica every tick again. */
@@ -330,7 +377,7 @@ public final class Replicas {
     void destroy(Replica replica) {
         services.counters().count(REPLICAS_REMOVED);
         retire(replica);
-        persistence.changes().deleteRows(replica.span());
+        erase(replica.span());
     }
 
     /** Removes the replica but not its rows. */

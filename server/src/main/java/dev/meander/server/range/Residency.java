@@ -119,7 +119,7 @@ final class Residency {
     }
 
     void load(Replica replica) {
-        if (!isAwaited(replica)) {
+        if (!isAwaited(replica) && !replica.isQuarantined()) {
             if (replica.kind() == RangeKind.HOME) {
                 wanted.addFirst(replica);
             } else {
@@ -131,7 +131,7 @@ final class Residency {
 
     /** False if it is resident, or memory is too full for rows that nobody has asked for. */
     boolean loadIfRoom(Replica replica) {
-        boolean fits = !replica.state().resident() && fitsAmply(replica);
+        boolean fits = !replica.state().resident() && !replica.isQuarantined() && fitsAmply(replica);
         if (fits) {
             load(replica);
         }
@@ -247,7 +247,12 @@ final class Residency {
             RangeState.Loader loader = replica.state().loader();
             reading.put(replica, loader);
             reads++;
-            replicas.persistence.read(replica, loader, done -> finish(replica, done, bytes));
+            replicas.persistence.read(replica, loader, done -> finish(replica, done, bytes), () -> {
+                reading.remove(replica, loader);
+                finish(replica, loader, bytes);
+                // Those who wait for it must try another replica.
+                listeners.forEach(Runnable::run);
+            });
         }
     }
 

@@ -76,7 +76,10 @@ public record SavedState(
                 ReplicaRecord record = Protos.parse(ReplicaRecord.parser(), entry.getValue());
                 RaftState raft = Raft.replay(record.getRaft(), logged.getOrDefault(id, List.of()));
                 replicas.add(record.toBuilder()
-                        .setRaft(raft)
+                        .setRaft(
+                                recovered.doubtfulTail()
+                                        ? raft.toBuilder().setDoubtful(true).build()
+                                        : raft)
                         .setMeta(record.getMeta().toBuilder().addAllPending(pending.getOrDefault(id, List.of())))
                         .build());
             }

@@ -125,10 +125,9 @@ final class SnapshotReceiver {
             return "this disk is not ready";
         }
         if (existing != null
-                && (ifAbsent
-                        || existing.self() != record.getReplica()
+                && (existing.self() != record.getReplica()
                         || existing.standing != Standing.ACTIVE
-                        || existing.raft().commit() >= record.getRaft().getBaseIndex())) {
+                        || !needs(existing, record.getRaft().getBaseIndex(), ifAbsent))) {
             return "the replica does not need this copy";
         }
         for (Replica other : replicas.overlapping(Wire.span(range))) {
@@ -141,6 +140,13 @@ final class SnapshotReceiver {
         return null;
     }
 
+    private static boolean needs(Replica replica, long index, boolean ifAbsent) {
+        // A leader hands over first, since it must not lose track of the leases that it has granted in its term.
+        return replica.isQuarantined()
+                ? index >= replica.applied() && !replica.raft().isLeader()
+                : index > replica.raft().commit() && !ifAbsent;
+    }
+
     private void install(ReplicaRecord record, Changes rows, Runnable saved) {
         Span span = Wire.span(record.getRange());
         Replica replica = replicas.get(record.getRange().getId());
@@ -151,15 +157,15 @@ final class SnapshotReceiver {
             }
         }
         RangeState state = replicas.states.create(span, record.getMeta());
-        Changes changes = replicas.persistence.changes();
+        replicas.erase(span);
         if (replica == null) {
             replicas.residency.loadIfRoom(replicas.create(record, state, false));
         } else {
-            changes.deleteRows(replica.span());
+            replicas.erase(replica.span());
             replica.restore(record, state);
             replicas.activateOnceSaved(replica, () -> {});
         }
-        changes.addAll(rows);
+        replicas.persistence.changes().addAll(rows);
         services.counters().count(SNAPSHOTS_INSTALLED);
         replicas.persistence.checkpointSoon(saved);
     }

@@ -44,7 +44,7 @@ final class SnapshotSender {
 
     void send(Replica replica, long member) {
         Target target = new Target(replica, member);
-        if (Wire.isMember(replica.descriptor(), member) && busy.add(target)) {
+        if (Wire.isMember(replica.descriptor(), member) && !replica.isQuarantined() && busy.add(target)) {
             queued.add(target);
             services.loop().execute(this::startTransfers);
         }
@@ -120,7 +120,10 @@ final class SnapshotSender {
             replica.logKeeper.pin(target.member, replica.applied());
             int chunkBytes = (int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES);
             replicas.persistence.read(
-                    replica, new SnapshotRows(chunkBytes, meta.getPendingList()), rows -> sendNext(record, rows));
+                    replica,
+                    new SnapshotRows(chunkBytes, meta.getPendingList()),
+                    rows -> sendNext(record, rows),
+                    this::end);
         }
 
         void sendNext(ReplicaRecord record, SnapshotRows rows) {
