@@ -135,19 +135,20 @@ any of its bytes came. The load below is 3,000 such connections against a 512 MB
 | Before | over 8 s | |
 | Count all bytes in one handler, refuse replies, evict stalled callers | 5.8 s | 3,000 sorted searches of large values still ran the heap out |
 | A window on reads in flight | 2.4 s, and over 8 s under a profiler | The heap holds |
-| Accept all waiting connections in one turn | 2.2 s on a fresh gateway, 0.3 s on a warm one | |
+| Let Netty accept 4,096 connections a turn | 0.3 to 7.9 s in many runs | No effect; one good run misled us |
+| Accept on a thread of its own | 0.06 to 0.55 s in seven runs | Small reads took up to 2.8 s |
 
 We guessed that refusing replies would be enough. But a read's size is unknown until it has come, so the gateway still fetched the 3 GB, all at once.
 A fixed limit on reads in flight must be about 16 for such values, which would starve deep pipelines, and stop everything behind 16 reads of a range that is down.
 Hence a window that follows demand and the size of results, and forgets reads after half a second. Its weakness is a flood of large reads that comes while many small ones
-hold it wide open. The last delay was not memory at all: Netty accepts 16 connections a turn, and the probe stood behind 3,000. We did not find what the fresh gateway's 2 s go to.
+hold it wide open. The last delay was not memory at all: the listener's queue, seen with `ss`, held 2,500 connections and lost about one for each turn of the busy loop, and the probe stood behind them.
 
 | Who gives way when memory is full | |
 |---|---|
 | The newcomer (429) | 128 silent callers shut out every large request for 75 s |
 | Nobody: requests wait | The same, with timeouts in place of errors |
 | Whoever moved least recently, at once | Healthy readers would cut each other off under an honest overload |
-| Callers a second behind 256 KiB/s, then the newcomer (chosen) | Large requests were refused for the first 1 to 3 s of a flood. A slow caller is left alone while memory is free. |
+| Callers a second behind 256 KiB/s, then the newcomer (chosen) | Large requests were refused for the first 1 to 3 s of a flood, but for over 9 s of one of sorted searches, whose callers kept taking the freed room. A slow caller is left alone while memory is free. |
 
 Netty's idle handler took a 15 MB reply for one write that never ended, and cut off a steady reader. Output now leaves in slices, and each counts as progress.
 

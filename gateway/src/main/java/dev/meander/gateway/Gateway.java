@@ -15,7 +15,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -50,6 +49,9 @@ public final class Gateway implements AutoCloseable {
 
     private final GatewayConfig config;
     private final Limits limits;
+    /** Netty accepts one connection a turn, so on a busy loop a caller would wait for seconds behind a flood. */
+    private final NettyRuntime acceptor;
+
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Channel> listeners = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -57,6 +59,7 @@ public final class Gateway implements AutoCloseable {
     private Gateway(GatewayConfig config) {
         this.config = config;
         this.limits = new Limits(config.bufferBytes());
+        this.acceptor = startLoop("gateway-accept");
     }
 
     /** Returns once the gateway listens, whether or not the cluster is up. Throws if it cannot listen. */
@@ -93,6 +96,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+        acceptor.close();
         CompletableFuture.allOf(lanes.stream().map(lane -> finish(lane.worker)).toArray(CompletableFuture[]::new))
                 .completeOnTimeout(null, 5, TimeUnit.SECONDS)
                 .join();
@@ -118,11 +122,14 @@ public final class Gateway implements AutoCloseable {
         return done;
     }
 
+    private NettyRuntime startLoop(String name) {
+        return NettyRuntime.start(name, config.security(), thrown -> LOG.error("A gateway task failed", thrown));
+    }
+
     private void startLanes() {
         Metrics metrics = new Metrics(limits);
         for (int i = 0; i < config.threads(); i++) {
-            NettyRuntime runtime = NettyRuntime.start(
-                    "gateway-" + i, config.security(), thrown -> LOG.error("A gateway task failed", thrown));
+            NettyRuntime runtime = startLoop("gateway-" + i);
             AsyncClient client = CompletableFuture.supplyAsync(
                             () -> AsyncClient.on(runtime, runtime, config.client()), runtime)
                     .join();
@@ -135,13 +142,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void listen(String address, BiConsumer<Worker, Channel> protocol) {
-        ChannelFuture bound = lanes.getFirst()
-                .runtime
-                .serverBootstrap()
-                // At the usual 16 a turn of a busy loop, a caller would wait for seconds behind a flood of others.
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(4096))
+        ChannelFuture bound = acceptor.serverBootstrap()
                 .handler(new Dealer(protocol))
                 // Required, but never reached: the dealer keeps each connection from the bootstrap's single loop.
                 .childHandler(new ChannelInboundHandlerAdapter())
