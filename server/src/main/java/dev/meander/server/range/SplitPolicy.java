@@ -166,7 +166,7 @@ final class SplitPolicy {
         return due ? byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros) : List.of();
     }
 
-    /** Whether much of the other ground that is led here is loaded too, and not far less densely. */
+    /** Whether much of the other ground that is led here is loaded too, and not far less densely. Of a few, all must be. */
     private boolean isOneOfMany() {
         List<SplitPolicy> others = replica.replicas().overlapping(Span.GROUND).stream()
                 .filter(other -> other.id() != replica.id())
@@ -178,7 +178,7 @@ final class SplitPolicy {
         double otherHeat = others.stream().mapToDouble(other -> other.heat).sum();
         double otherFullness =
                 others.stream().mapToDouble(SplitPolicy::fullness).sum();
-        return warm >= Math.max(MANY, others.size() / 2)
+        return warm >= Math.max(Math.min(MANY, others.size()), others.size() / 2)
                 && heat * otherFullness < Strain.CROWD_DENSITY * otherHeat * fullness();
     }
 
