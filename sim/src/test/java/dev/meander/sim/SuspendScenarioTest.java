@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
@@ -40,10 +41,7 @@ class SuspendScenarioTest {
         Machine sleeper = stage.cluster.machines.get((int) (seed % 3));
         SimClient reader = stage.cluster.addClient(options -> options, beside ? sleeper : null);
         stage.put(bike(0), stage.town.place());
-        List<Computer> others = stage.cluster.machines.stream()
-                .filter(machine -> machine != sleeper)
-                .map(machine -> machine.computer)
-                .toList();
+        List<Computer> others = others(stage, sleeper);
         Runnable rejoin = stage.cluster.network.separate(List.of(reader.computer), others);
         Question town = Question.search(stage.town.whole());
         assertThat(reader.readNow(town).hits()).hasSize(1);
@@ -66,6 +64,69 @@ class SuspendScenarioTest {
         stage.finish();
     }
 
+    /** The query is sent before the pause and read after it, when the server has learned of only half of a move. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aReplyThatSpansAPauseIsNotTakenForOneInstant(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
+        List<Point> places = sortedPlaces(stage);
+        Key to = Stage.key(bike(0), places.getLast());
+        stage.split(new Key(places.getLast().cell(), 0));
+        stage.put(bike(0), places.getFirst());
+        stage.rest();
+        List<Machine> leaders = List.of(stage.leader(Key.FIRST), stage.leader(to));
+        Machine sleeper = stage.cluster.machines.stream()
+                .filter(machine -> !leaders.contains(machine))
+                .findFirst()
+                .orElseThrow();
+        SimClient reader = stage.cluster.addClient(options -> options);
+        Runnable rejoin = stage.cluster.network.separate(List.of(reader.computer), others(stage, sleeper));
+        Question town = Question.search(stage.town.whole());
+        assertThat(reader.readNow(town).hits()).hasSize(1);
+        stage.world.runFor(SECONDS);
+
+        Runnable deliver = stage.cluster.network.cut(List.of(reader.computer), List.of(sleeper.computer));
+        List<Result> results = new ArrayList<>();
+        reader.read(town, Pace.EAGER, results::add);
+        stage.world.runFor(MILLIS);
+        Runnable resume = sleeper.computer.suspend();
+        long behind = stage.cluster.rangeOf(to).getId();
+        long node = sleeper.host().self().getId();
+        stage.cluster.network.setCensor(message -> message.getPeer().getTo() != node
+                ? message
+                : message.toBuilder()
+                        .setPeer(message.getPeer().toBuilder()
+                                .clearRaft()
+                                .addAllRaft(message.getPeer().getRaftList().stream()
+                                        .filter(raft -> raft.getRange() != behind)
+                                        .toList()))
+                        .build());
+        stage.put(bike(0), places.getLast());
+        resume.run();
+        stage.world.runFor(50 * MILLIS);
+        deliver.run();
+        stage.world.runFor(400 * MILLIS);
+        stage.cluster.network.setCensor(message -> message);
+        rejoin.run();
+
+        stage.finish();
+        assertThat(results.getFirst().hits()).hasSize(1);
+    }
+
+    private static List<Computer> others(Stage stage, Machine sleeper) {
+        return stage.cluster.machines.stream()
+                .filter(machine -> machine != sleeper)
+                .map(machine -> machine.computer)
+                .toList();
+    }
+
+    private static List<Point> sortedPlaces(Stage stage) {
+        return Stream.generate(stage.town::place)
+                .limit(60)
+                .sorted(Comparator.comparingLong(Point::cell))
+                .toList();
+    }
+
     /** An item leaves ground that is yet to be read for ground that has been, while the reader's clock stands still. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -81,10 +142,7 @@ class SuspendScenarioTest {
 
     private static Result sleepInStream(long seed, long sleepNanos) {
         Stage stage = new Stage(seed, 3, Map.of());
-        List<Point> places = Stream.generate(stage.town::place)
-                .limit(60)
-                .sorted(Comparator.comparingLong(Point::cell))
-                .toList();
+        List<Point> places = sortedPlaces(stage);
         for (int i = 0; i < places.size(); i++) {
             stage.put(bike(i), places.get(i));
         }
