@@ -22,6 +22,9 @@ final class Ledger {
     private long term;
     private long vote;
     private boolean doubtful;
+    /** The rest of a passing doubt, which is not saved. */
+    private int doubtTicks;
+
     private long written;
     private long durable;
     private long lastToken;
@@ -54,13 +57,30 @@ final class Ledger {
         }
     }
 
-    /** See {@link Raft#isDoubtful}. */
+    /** See {@link Raft#isDoubtful} and {@link Raft#doubtFor}. */
     boolean isDoubtful() {
+        return doubtful || doubtTicks > 0;
+    }
+
+    boolean hasSavedDoubt() {
         return doubtful;
+    }
+
+    void endSavedDoubt() {
+        doubtful = false;
+    }
+
+    void doubtFor(int ticks) {
+        doubtTicks = ticks;
+    }
+
+    void tick() {
+        doubtTicks = Math.max(0, doubtTicks - 1);
     }
 
     void endDoubt() {
         doubtful = false;
+        doubtTicks = 0;
     }
 
     boolean termIsDurable() {

@@ -40,6 +40,7 @@ public final class Raft {
     }
 
     public void tick() {
+        ledger.tick();
         roles.tick();
     }
 
@@ -89,12 +90,17 @@ public final class Raft {
      * in a unanimous election. The doubt ends once it holds all that a leader has committed.
      */
     public boolean isDoubtful() {
-        return ledger.isDoubtful();
+        return ledger.hasSavedDoubt();
+    }
+
+    /** Counts its vote like a {@linkplain #isDoubtful doubtful} one until it has caught up, or for at most this long. */
+    public void doubtFor(int ticks) {
+        ledger.doubtFor(ticks);
     }
 
     /** For an owner that has learnt by other means that nothing was lost. */
     public void endDoubt() {
-        ledger.endDoubt();
+        ledger.endSavedDoubt();
     }
 
     /** Returns the entry's index, or 0 if this replica does not lead or is handing over. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -174,6 +175,28 @@ class OldDiskScenarioTest {
         assertThat(stage.client.readNow(Question.export(List.of())).hits()).hasSize(101);
         lost.forEach(Machine::start);
         stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aWriteSurvivesThoughThePeerThatHoldsItHasForgottenHowFarTheOldDiskGot(long seed) {
+        threeServers(seed);
+        n3.stop(true);
+        stage.world.runFor(5 * SECONDS);
+        // With checkpoints this rare, n2 saves none of the sightings that follow.
+        n2.configure(new Settings(Map.of("checkpoint.ms", "60000")));
+        n2.stop(false);
+        n2.start();
+        stage.world.runFor(10 * SECONDS);
+        DiskImage copy = n1.drive.image.copy();
+        stage.put(bike(1), PLACE);
+        n1.stop(true);
+        n2.stop(true);
+        n1.restore(copy);
+        n2.configure(stage.cluster.settings);
+        stage.cluster.machines.forEach(Machine::start);
+        awaitItems(2);
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
     }
 
     /** The limit: n3 cannot tell this from n1 and n2 losing power at the moment of the copy. */

@@ -44,6 +44,8 @@ import org.slf4j.LoggerFactory;
 /** All the replicas on one server, which never overlap: their birth, their removal, and their turns to work. */
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+    /** For how many election time-outs a restarted replica holds out for a unanimous election: see {@code rollback}. */
+    private static final int DOUBT_ELECTIONS = 5;
 
     final Services services;
     final RangeState.Factory states;
@@ -251,6 +253,9 @@ public final class Replicas {
 
     private void tick(Replica replica, long nowNanos, boolean evenIfIdle) {
         if (replica.standing == Standing.UNCONFIRMED && confirmed()) {
+            if (rollback.hasHeardFromAll(replica.raft().members(), services.node())) {
+                replica.raft().doubtFor(DOUBT_ELECTIONS * cadence.election());
+            }
             activate(replica);
         }
         if (replica.standing == Standing.ACTIVE && (evenIfIdle || !replica.idle)) {

@@ -1,7 +1,6 @@
 package dev.meander.server.rollback;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
@@ -10,6 +9,7 @@ import dev.meander.wire.Server;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The servers that can speak for one disk, by node id.
@@ -24,10 +24,7 @@ public record DiskPeers(Set<Long> voters, Set<Long> watchers) {
     /** Servers that are gone are left out: no range counts on them. Watchers are the next servers by id. */
     public static DiskPeers of(long self, Iterable<Members> groups, ClusterMap map) {
         Set<Long> voters = new TreeSet<>();
-        for (Members group : groups) {
-            Iterables.concat(group.getVotersList(), group.getOldVotersList())
-                    .forEach(voter -> voters.add(Ids.nodeOf(voter)));
-        }
+        groups.forEach(group -> votersOf(group).forEach(voters::add));
         voters.removeIf(node -> node == self || isGone(map, node));
         Set<Long> watchers = new TreeSet<>();
         if (voters.size() < LEAST) {
@@ -45,6 +42,12 @@ public record DiskPeers(Set<Long> voters, Set<Long> watchers) {
     public static boolean isGone(ClusterMap map, long node) {
         Server server = map.server(node);
         return server != null && server.getState() == Server.State.GONE;
+    }
+
+    /** Node ids, of both halves of a joint configuration. */
+    static Stream<Long> votersOf(Members group) {
+        return Stream.concat(group.getVotersList().stream(), group.getOldVotersList().stream())
+                .map(Ids::nodeOf);
     }
 
     Set<Long> all() {

@@ -6,6 +6,7 @@ import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.DiskState.Verdict;
+import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.NodeRecord.Sighting;
 import dev.meander.wire.PeerBatch;
@@ -109,6 +110,11 @@ public final class RollbackDetector {
     public boolean vouchedFirstHandBy(long node) {
         Testimony testimony = testimonies.get(node);
         return testimony != null && isFirstHand(testimony);
+    }
+
+    /** Whether each of the group's other voters has answered since this server started. */
+    public boolean hasHeardFromAll(Members group, long self) {
+        return DiskPeers.votersOf(group).allMatch(node -> node == self || testimonies.containsKey(node));
     }
 
     public DiskState state() {

@@ -30,6 +30,13 @@
  * server waits, and says for whom. Only confirmed servers are sighted, or an old copy could gain a current sighting by
  * starting twice.
  *
+ * <h2>The last syncs</h2>
+ *
+ * Even a peer that holds an entry may not know that this disk synced it too: a leader sends before it syncs, and a
+ * sighting is saved only by the next checkpoint. So if all of a range's voters have answered, a replica that has just
+ * started counts only in a unanimous election, which the longest log wins. That lapses after a few election time-outs,
+ * in case one of them has died again.
+ *
  * <h2>The limit</h2>
  *
  * A copy is wrongly confirmed if (1) the peers that vouch lost touch with the server within a few beats of the copy's
