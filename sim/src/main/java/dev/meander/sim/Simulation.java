@@ -7,6 +7,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.cluster.Aftermath;
+import dev.meander.sim.cluster.Disaster;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Meddler;
@@ -87,6 +88,8 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(cluster, meddler, workload.towns(), profile.longestFaultNanos());
         LeaseCheck leases = new LeaseCheck(cluster);
         boolean frayed = !calm && world.chance(0.3);
+        Disaster disaster = new Disaster(cluster);
+        boolean disastrous = !calm && world.chance(0.15);
         leases.start();
         workload.start();
         meddler.start();
@@ -94,6 +97,9 @@ public final class Simulation {
             world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));
             if (!calm) {
                 nemesis.inject(world.pick(profile.faults()));
+            }
+            if (disastrous) {
+                disaster.takeCopies();
             }
             if (frayed && world.chance(0.3)) {
                 nemesis.inject(Fault.FRAYED_LINKS);
@@ -105,7 +111,12 @@ public final class Simulation {
         nemesis.repairAll();
         leases.stop();
         world.trace(() -> "FAULTS END");
-        new Aftermath(cluster, routing).check(workload.towns(), frayed);
+        new Aftermath(cluster, routing).check(workload.towns(), frayed, () -> {
+            if (disastrous) {
+                routing.stop();
+                disaster.strike();
+            }
+        });
     }
 
     private ClientOptions bend(ClientOptions options, boolean calm) {

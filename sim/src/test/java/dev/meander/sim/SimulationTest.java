@@ -41,9 +41,14 @@ class SimulationTest {
     private static final List<String> RAREST_PATHS = List.of(
             "check.other-ground-serves",
             "detours",
+            "disaster.items-lost",
+            "disaster.items-owed",
+            "disk.restored",
+            "disk.wiped",
             "floor_refusals",
             "queries_waited",
             "ranges_evicted",
+            "recovery.runs",
             "snapshots_over_merge",
             "splits_by_load",
             "writes_overloaded");

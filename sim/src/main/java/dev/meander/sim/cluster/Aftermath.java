@@ -34,11 +34,11 @@ public final class Aftermath {
     }
 
     public void check(List<Town> towns) {
-        check(towns, false);
+        check(towns, false, () -> {});
     }
 
-    /** {@code withDetours} adds a {@link DetourCheck} after all others. */
-    public void check(List<Town> towns, boolean withDetours) {
+    /** {@code withDetours} adds a {@link DetourCheck} after all others. The finale is outside the history. */
+    public void check(List<Town> towns, boolean withDetours, Runnable finale) {
         try {
             recover(towns);
             if (withDetours) {
@@ -48,6 +48,7 @@ public final class Aftermath {
             // A wrong answer is the better clue, so it takes the place of any failure that may have followed from it.
             world.count("check.items-owed", cluster.history.check());
         }
+        finale.run();
         cluster.running().forEach(machine -> machine.stop(false));
     }
 
@@ -56,9 +57,8 @@ public final class Aftermath {
                 "every call to end",
                 PATIENCE_SECONDS,
                 () -> cluster.clients.stream().allMatch(client -> client.running() == 0));
-        LostDisks.giveUpIfAwaited(cluster);
-        RestCheck rest = new RestCheck(cluster);
-        rest.awaitRest(PATIENCE_SECONDS);
+        LostDisks.recoverIfNeeded(cluster);
+        new RestCheck(cluster).awaitRest(PATIENCE_SECONDS);
         routing.start();
         world.runFor(RoutingCheck.STALE_NANOS + SECONDS);
         for (SimClient client : cluster.clients) {
@@ -68,12 +68,7 @@ public final class Aftermath {
             SimClient.Result result = client.readNow(Question.search(town.circle()));
             served(client, result.excused() ? null : result.error());
         }
-        DiskCheck disks = new DiskCheck(cluster);
-        cluster.await(
-                "every change to reach all disks",
-                PATIENCE_SECONDS,
-                () -> disks.ready() && rest.unrest().isEmpty());
-        disks.check();
+        checkDisks(cluster);
 
         SimClient client = cluster.addClient(options -> options);
         Set<Item> found = items(client, Question.search(new Area.Circle(new Point(0, 0), 21_000_000)));
@@ -81,6 +76,17 @@ public final class Aftermath {
         if (!found.equals(exported)) {
             throw new Violation("homes agree with the ground", "a search gave " + found + ", an export " + exported);
         }
+    }
+
+    /** Once the cluster has come to rest. */
+    static void checkDisks(SimCluster cluster) {
+        RestCheck rest = new RestCheck(cluster);
+        DiskCheck disks = new DiskCheck(cluster);
+        cluster.await(
+                "every change to reach all disks",
+                PATIENCE_SECONDS,
+                () -> disks.ready() && rest.unrest().isEmpty());
+        disks.check();
     }
 
     private Set<Item> items(SimClient client, Question question) {

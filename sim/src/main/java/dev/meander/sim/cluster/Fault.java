@@ -38,6 +38,12 @@ public enum Fault {
     RECENT_DISK,
     /** A server comes back from an old copy of its disk, while the only other holder of its last writes is away. */
     OLD_DISK,
+    /** A server's disk is wiped whatever else is wrong, most often while a peer is away. */
+    WIPE_WHEN_DEGRADED,
+    /** A server goes back to a copy of its disk whatever else is wrong, most often while its peers are away. */
+    RESTORE_WHEN_DEGRADED,
+    /** One or two servers start on empty folders, and later get their sound disks back. */
+    UNMOUNTED_VOLUME,
     /** A server never comes back. */
     DEATH,
     NEW_SERVER,

@@ -3,36 +3,51 @@ package dev.meander.sim.cluster;
 import static dev.meander.sim.world.World.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import dev.meander.wire.Server;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
+import dev.meander.wire.DiskState;
+import dev.meander.wire.Members;
+import java.util.List;
 import java.util.Set;
 
-/** An operator who gives up the lost disks that restarted servers wait for. Only while no fault is in force. */
+/** Calls the operator when disks that are truly lost keep a cluster from healing, and on no other account. */
 public final class LostDisks {
+    private static final long PATIENCE_SECONDS = 20;
+
     private LostDisks() {}
 
-    public static void giveUpIfAwaited(SimCluster cluster) {
-        if (cluster.world.runUntil(
-                () -> cluster.running().stream()
-                        .allMatch(machine -> machine.host().confirmed()),
-                30 * SECONDS)) {
-            return;
-        }
-        Set<Long> running = cluster.running().stream()
-                .map(machine -> machine.host().self().getId())
-                .collect(toSet());
-        for (Machine machine : cluster.running()) {
-            for (long node : machine.host().diskState().getAwaitedList()) {
-                Server lost = machine.host().map().server(node);
-                if (lost != null && !running.contains(node)) {
-                    cluster.world.count("disk.awaited-in-vain");
-                    machine.host()
-                            .map()
-                            .learn(lost.toBuilder()
-                                    .setState(Server.State.GONE)
-                                    .setRevision(1L << 62)
-                                    .build());
-                }
+    /** Only while no fault is in force. */
+    public static void recoverIfNeeded(SimCluster cluster) {
+        int needed = 0;
+        for (int second = 0; second < 6 * PATIENCE_SECONDS && !cluster.fullyReplicated(); second++) {
+            cluster.world.runFor(SECONDS);
+            needed = isNeeded(cluster) ? needed + 1 : 0;
+            if (needed == PATIENCE_SECONDS) {
+                cluster.world.count("recovery.runs");
+                new Operator(cluster).recover();
+                return;
             }
         }
+    }
+
+    private static boolean isNeeded(SimCluster cluster) {
+        Set<Long> usable = cluster.running().stream()
+                .filter(machine -> machine.host().diskState().getVerdict() != DiskState.Verdict.OUTDATED)
+                .map(machine -> machine.host().self().getId())
+                .collect(toSet());
+        return cluster.running().stream()
+                        .anyMatch(machine ->
+                                !usable.containsAll(machine.host().diskState().getAwaitedList()))
+                || cluster.everKnown().routes(Span.ALL).stream()
+                        .anyMatch(route -> lacksMajority(route.range().getMembers(), usable));
+    }
+
+    private static boolean lacksMajority(Members members, Set<Long> usable) {
+        return lacksMajority(members.getVotersList(), usable) || lacksMajority(members.getOldVotersList(), usable);
+    }
+
+    private static boolean lacksMajority(List<Long> voters, Set<Long> usable) {
+        return !voters.isEmpty()
+                && 2 * voters.stream().map(Ids::nodeOf).filter(usable::contains).count() <= voters.size();
     }
 }

@@ -4,6 +4,9 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
 
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
@@ -18,6 +21,7 @@ import dev.meander.sim.world.SimSetAside;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A computer with a disk, and the server that runs on it from time to time. */
@@ -28,14 +32,20 @@ public final class Machine {
     public final SimDisk.Drive drive = new SimDisk.Drive();
     private final World world;
     private final SimNetwork network;
+    private final Supplier<ClusterMap> everKnown;
     private NodeConfig config;
     private @Nullable Running running;
     private int outages = 1;
     /** A server may give up its disk only if that has gone back in time, has been drained, or a recovery has run. */
     boolean mayRebuild;
+    /** Another disk has had its name, so it may be given up too, but only once no range names it. */
+    boolean mayBeWrittenOff;
+    /** Its disk has gone back in time. */
+    boolean restored;
 
     /** Starts out stopped. */
-    Machine(World world, SimNetwork network, Computer computer, NodeConfig config) {
+    Machine(World world, SimNetwork network, Computer computer, NodeConfig config, Supplier<ClusterMap> everKnown) {
+        this.everKnown = everKnown;
         this.world = world;
         this.network = network;
         this.computer = computer;
@@ -72,6 +82,7 @@ public final class Machine {
         outages++;
         if (running != null) {
             world.trace(() -> computer + (powerLoss ? " loses power" : " is killed"));
+            var _ = everKnown.get();
             running.node.counters().forEach(world::count);
             running.disk.fail();
             network.kill(running.loop, powerLoss);
@@ -114,13 +125,25 @@ public final class Machine {
     public void wipe() {
         drive.image = new DiskImage();
         drive.setAside.clear();
-        mayRebuild = false;
+        forgetTheDisksPast();
     }
 
     /** Only while it is stopped. */
     public void restore(DiskImage copy) {
         drive.image = copy;
         mayRebuild = true;
+        restored = true;
+    }
+
+    private void forgetTheDisksPast() {
+        mayRebuild = false;
+        mayBeWrittenOff = false;
+        restored = false;
+    }
+
+    private boolean isNamedByARange() {
+        return everKnown.get().routes(Span.ALL).stream()
+                .anyMatch(route -> Wire.replicaOn(route.range(), host().self().getId()) != 0);
     }
 
     @Override
@@ -140,13 +163,13 @@ public final class Machine {
             if (!loop.alive()) {
                 return;
             }
-            if (!mayRebuild) {
+            if (!mayRebuild && (!mayBeWrittenOff || isNamedByARange())) {
                 throw new Violation("sound disk given up", computer + ": " + reason);
             }
             world.count("disk.given-up");
             stop(false);
             drive.setAside();
-            mayRebuild = false;
+            forgetTheDisksPast();
             world.after(world.between(10 * MILLIS, 2 * SECONDS), Machine.this::start);
         }
 

@@ -18,13 +18,14 @@ import dev.meander.wire.DrainRequest;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Injects faults, which overlap freely but for one rule: a disk is lost only while every range has three sound
- * replicas. Two lost disks in one group of three are more than any such system can survive.
+ * Injects faults, which overlap freely. Most that lose a disk wait until every range has three sound replicas; the rest
+ * go through {@link DiskLosses}.
  */
 public final class Nemesis {
     private static final long HOUR = 3600 * SECONDS;
@@ -39,12 +40,12 @@ public final class Nemesis {
     private final Suspensions suspensions;
     private final List<Town> towns;
     private final long longestNanos;
+    private final DiskLosses disks;
     private final List<Runnable> repairs = new ArrayList<>();
     /** Few, so that one run meets the same step in many ways. */
     private final List<Predicate<Message>> moments;
 
     private boolean storm;
-    private boolean failedSync;
     /** A second loss for good could leave a zone, or the whole cluster, without a server to rebuild on. */
     private boolean shrunk;
 
@@ -56,6 +57,7 @@ public final class Nemesis {
         this.suspensions = new Suspensions(cluster);
         this.towns = towns;
         this.longestNanos = longestNanos;
+        this.disks = new DiskLosses(cluster, this::later);
         this.moments = Stream.generate(() -> world.pick(Ambush.MOMENTS))
                 .limit(world.between(1, 5))
                 .toList();
@@ -100,7 +102,17 @@ public final class Nemesis {
             }
             case RECENT_DISK -> recentDisk(victim);
             case OLD_DISK -> oldDisk();
+            case WIPE_WHEN_DEGRADED -> {
+                degrade(victim);
+                disks.wipe(victim);
+            }
+            case RESTORE_WHEN_DEGRADED -> restoreWhenDegraded(victim);
+            case UNMOUNTED_VOLUME -> {
+                disks.unmount(victim);
+                peerOf(victim).filter(peer -> world.chance(0.7)).ifPresent(disks::unmount);
+            }
             case DEATH -> {
+                var _ = disks.doom(victim);
                 shrunk = true;
                 victim.stop(world.chance(0.5));
             }
@@ -126,7 +138,7 @@ public final class Nemesis {
     }
 
     private boolean sound() {
-        return !failedSync && cluster.fullyReplicated();
+        return !disks.anyDoomed() && cluster.fullyReplicated();
     }
 
     private void later(Runnable repair) {
@@ -258,10 +270,10 @@ public final class Nemesis {
 
     /** The server runs on for a while, and must acknowledge nothing; then its disk is set aside. */
     private void failSync(Machine victim) {
-        failedSync = true;
+        Runnable spare = disks.doom(victim);
         victim.failSync();
         later(() -> {
-            failedSync = false;
+            spare.run();
             victim.stop(false);
             victim.wipe();
             victim.start();
@@ -305,6 +317,41 @@ public final class Nemesis {
         meddler.start();
     }
 
+    /** Any other running server that is listed in a range with this one. */
+    private Optional<Machine> peerOf(Machine machine) {
+        List<Machine> peers = cluster.ranges(Span.ALL).stream()
+                .map(cluster::holders)
+                .filter(holders -> holders.contains(machine)
+                        || !machine.up()
+                        || machine.ranges().isEmpty())
+                .flatMap(List::stream)
+                .filter(peer -> peer != machine)
+                .toList();
+        return peers.isEmpty() ? Optional.empty() : Optional.of(world.pick(peers));
+    }
+
+    /** Takes one of the machine's peers away in some way, and lets the others go on for a while. */
+    private void degrade(Machine machine) {
+        peerOf(machine).ifPresent(peer -> {
+            switch (world.random().nextInt(5)) {
+                case 0 -> stop(peer, world.chance(0.5));
+                case 1 -> pause(peer.loop());
+                case 2 -> later(isolate(peer, world.chance(0.3)));
+                case 3 -> disks.wipe(peer);
+                default -> {}
+            }
+        });
+        world.runFor(world.between(MILLIS, longestNanos));
+    }
+
+    private void restoreWhenDegraded(Machine victim) {
+        degrade(victim);
+        disks.restore(victim, () -> {
+            world.runFor(world.between(SECONDS, 6 * SECONDS));
+            degrade(victim);
+        });
+    }
+
     private void drain(Machine victim) {
         shrunk = true;
         awaitDrained(victim);
@@ -340,7 +387,7 @@ public final class Nemesis {
         repairAll();
         // A pause inside a task, or a slow sync, may have only just begun.
         world.runFor(3 * SECONDS);
-        LostDisks.giveUpIfAwaited(cluster);
+        LostDisks.recoverIfNeeded(cluster);
         cluster.await("full replication", 120, cluster::fullyReplicated);
         meddler.start();
     }

@@ -38,6 +38,7 @@ public final class RoutingCheck {
     private final Map<Computer, Map<Span, Long>> lastHeld = new HashMap<>();
     private final Set<RangeDescriptor> announced = new HashSet<>();
     private long calmSince = Long.MAX_VALUE;
+    private Runnable untap = () -> {};
 
     public RoutingCheck(SimCluster cluster) {
         this.cluster = cluster;
@@ -48,9 +49,13 @@ public final class RoutingCheck {
     public void start() {
         if (calmSince == Long.MAX_VALUE) {
             calmSince = world.now();
-            cluster.network.tap((from, to, message) -> sent(to, message));
+            untap = cluster.network.tap((from, to, message) -> sent(to, message));
             sample();
         }
+    }
+
+    public void stop() {
+        untap.run();
     }
 
     private void sample() {

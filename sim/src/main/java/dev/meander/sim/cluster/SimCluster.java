@@ -45,6 +45,7 @@ public final class SimCluster {
     public final List<SimClient> clients = new ArrayList<>();
     public final Settings settings;
     private final int zones;
+    private final ClusterMap everKnown = new ClusterMap(0);
 
     /** With no zones, the servers are given none. */
     public SimCluster(World world, SimNetwork network, Settings settings, int zones) {
@@ -61,7 +62,7 @@ public final class SimCluster {
         String zone = zones == 0 ? "" : "z" + index % zones;
         String address = computer.address();
         NodeConfig config = new NodeConfig(computer.name(), zone, address, address, seeds(), index == 0, settings);
-        Machine machine = new Machine(world, network, computer, config);
+        Machine machine = new Machine(world, network, computer, config, this::everKnown);
         machines.add(machine);
         return machine;
     }
@@ -108,6 +109,14 @@ public final class SimCluster {
         ClusterMap map = new ClusterMap(0);
         machines.forEach(machine -> machine.ranges().forEach(local -> map.learn(local.hint())));
         return map;
+    }
+
+    /** The newest descriptor that any server has ever had for each key. To be called before one of them stops. */
+    ClusterMap everKnown() {
+        running().stream()
+                .flatMap(machine -> machine.host().map().routes(Span.ALL).stream())
+                .forEach(route -> everKnown.learn(route.hint()));
+        return everKnown;
     }
 
     public List<RangeDescriptor> ranges(Span span) {

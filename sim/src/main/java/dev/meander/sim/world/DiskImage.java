@@ -83,7 +83,11 @@ public final class DiskImage implements Changes.Target {
         return records;
     }
 
-    Disk.Recovered recovered() {
+    public long syncedBatches() {
+        return lastBatch;
+    }
+
+    public Disk.Recovered recovered() {
         return new Disk.Recovered(new TreeMap<>(records), new ArrayList<>(batches), doubtfulTail);
     }
 

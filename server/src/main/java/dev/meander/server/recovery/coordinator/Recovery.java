@@ -186,6 +186,9 @@ public final class Recovery {
                     report.examined(next.census, next.plan, false);
                     boolean stands = next.plan.givenUp().isEmpty()
                             && next.plan.lost().spans().equals(state.plan.lost().spans())
+                            // A fence for a disk that was given up may have reached its empty successor.
+                            && next.census.answers().keySet().stream()
+                                    .allMatch(node -> session.map.server(node) != null)
                             && next.census.answers().values().stream()
                                     .allMatch(answer -> answer.getRun() == session.run
                                             && answer.getDisk().getVerdict() == DiskState.Verdict.CONFIRMED);

@@ -1,0 +1,105 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import dev.meander.server.ground.GroundRows;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Ends a run by wiping any number of disks and setting others back to copies from earlier in the run, so that writes
+ * really are lost. After a recovery, every item whose last write is still on some disk must be served.
+ */
+public final class Disaster {
+    private record Stored(ItemName name, long version) {}
+
+    private final SimCluster cluster;
+    private final World world;
+    private final Map<Machine, DiskImage> copies = new HashMap<>();
+
+    public Disaster(SimCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    /** Copies one disk, or all at the same instant, whatever is going on. */
+    public void takeCopies() {
+        List<Machine> chosen = world.chance(0.1) ? cluster.machines : List.of(world.pick(cluster.machines));
+        chosen.forEach(machine -> copies.put(machine, machine.drive.image.copy()));
+    }
+
+    /** No fault is in force, and the history has been checked. */
+    public void strike() {
+        world.count("disaster.struck");
+        Aftermath.checkDisks(cluster);
+        SimClient client = cluster.addClient(options -> options);
+        Set<Item> before = everything(client);
+        List<Machine> machines = cluster.running();
+        Machine spared = world.pick(machines);
+        double share = world.random().nextDouble(0.3, 1);
+        boolean blackout = world.chance(0.3);
+        List<Machine> stopped = machines.stream()
+                .filter(machine -> blackout || (machine != spared && world.chance(share)))
+                .toList();
+        stopped.forEach(machine -> machine.stop(true));
+        stopped.stream()
+                .filter(machine -> machine != spared && (!blackout || world.chance(share)))
+                .forEach(this::spoil);
+        Set<Stored> left = new HashSet<>();
+        machines.forEach(machine -> machine.drive.image.rows(Span.GROUND).forEach((row, value) -> {
+            if (GroundRows.isItem(row.name)) {
+                left.add(new Stored(new ItemName(row.name), Rows.version(value, 0)));
+            }
+        }));
+        machines.forEach(machine -> machine.mayRebuild = true);
+        stopped.forEach(Machine::start);
+        world.runFor(world.between(SECONDS, 20 * SECONDS));
+
+        new Operator(cluster).recover();
+        Aftermath.checkDisks(cluster);
+        Set<Item> after = everything(client);
+        for (Item item : before) {
+            boolean owed = left.contains(new Stored(Name.of(item).stored(), item.version()));
+            world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
+            if (owed && !after.contains(item)) {
+                throw new Violation("copy not used", item + " was on a disk, and is not served" + cluster.describe());
+            }
+        }
+    }
+
+    private void spoil(Machine machine) {
+        DiskImage copy = copies.get(machine);
+        boolean restore = copy != null && world.chance(0.6);
+        world.trace(() -> "DISASTER " + (restore ? "restores " : "wipes ") + machine);
+        if (restore) {
+            machine.restore(copy);
+        } else {
+            machine.wipe();
+        }
+    }
+
+    private Set<Item> everything(SimClient client) {
+        SimClient.Result result = client.readNow(Question.search(new Area.Circle(new Point(0, 0), 21_000_000)));
+        if (result.error() != null) {
+            throw new Violation("liveness", "no answer: " + result.error() + cluster.describe());
+        }
+        return result.hits().stream().map(Hit::item).collect(Collectors.toSet());
+    }
+}
