@@ -60,6 +60,18 @@ final class HomePage {
         return slots[firstSlot(key)];
     }
 
+    /** Likewise for the row that the key most likely leads to, and its receipts. */
+    long touchRow(long key) {
+        int tag = (int) key << addressBits;
+        for (int i = firstSlot(key); slots[i] != 0; i = nextSlot(i)) {
+            int untagged = slots[i] ^ tag;
+            if (untagged >>> addressBits == 0) {
+                return rows.version(untagged - 1) + receipts.touch(untagged - 1);
+            }
+        }
+        return 0;
+    }
+
     boolean has(long key, byte[] name) {
         int at = find(key, name);
         return at >= 0 && rows.cell(at) != REMOVED;
@@ -167,9 +179,8 @@ final class HomePage {
         slots = newSlots(kept);
         count = 0;
         removedBytes = 0;
-        // A page that splits is filling, and both halves will soon need what the whole did.
-        receipts = new PageReceipts(oldReceipts.count());
-        right.receipts = new PageReceipts(moved == 0 ? 0 : oldReceipts.count());
+        receipts = new PageReceipts(oldReceipts.count() / 2);
+        right.receipts = new PageReceipts(moved == 0 ? 0 : oldReceipts.count() / 2);
         for (int at = 0, i = 0; at < old.end(); at = old.next(at), i++) {
             if (old.cell(at) != REMOVED) {
                 HomePage page = keys[i] < from ? this : right;
@@ -180,10 +191,8 @@ final class HomePage {
                 old.set(at, keys[i], address);
             }
         }
-        for (int place = 0; place < oldReceipts.count(); place++) {
-            int at = oldReceipts.row(place);
-            (old.cell(at) < from ? this : right).receipts.add((int) old.version(at), oldReceipts.get(place));
-        }
+        oldReceipts.forEach(
+                (at, receipt) -> (old.cell(at) < from ? this : right).receipts.add((int) old.version(at), receipt));
         return right;
     }
 

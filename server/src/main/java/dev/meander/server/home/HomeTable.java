@@ -26,7 +26,7 @@ final class HomeTable {
     private long earliestDeadline = Long.MAX_VALUE;
 
     @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
-    private int sink;
+    private long sink;
 
     /** For the keys whose cell is from {@code start} up to {@code end}. */
     HomeTable(long start, long end) {
@@ -48,11 +48,17 @@ final class HomeTable {
 
     /** Has the cache misses of these names' searches overlap, rather than come one after another. */
     void prefetch(ItemName[] names) {
-        int touched = 0;
+        long touched = 0;
         for (ItemName name : names) {
             long key = name.homeKey().cell();
             if (key >= start && key < end) {
                 touched ^= directory[slot(key)].touch(key);
+            }
+        }
+        for (ItemName name : names) {
+            long key = name.homeKey().cell();
+            if (key >= start && key < end) {
+                touched ^= directory[slot(key)].touchRow(key);
             }
         }
         sink = touched;
