@@ -108,8 +108,8 @@ public final class HomeState implements RangeState {
 
     /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item. */
     @Nullable
-    Change arrived(byte[] name) {
-        Pending found = pending.of(new ItemName(name));
+    Change arrived(byte[] name, HomeRow row) {
+        Pending found = pending.of(new ItemName(name), row);
         return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
     }
 
@@ -165,16 +165,18 @@ public final class HomeState implements RangeState {
             table.prefetch(names);
         }
         for (int i = 0; i < names.length; i++) {
-            boolean misrouted =
-                    !span.contains(names[i].homeKey()) || (!batch.getFresh() && pending.of(names[i]) != null);
-            decisions[again + i] =
-                    misrouted ? MISROUTED : decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes);
+            decisions[again + i] = span.contains(names[i].homeKey())
+                    ? decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes)
+                    : MISROUTED;
         }
         return decisions;
     }
 
     private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
         HomeRow row = table == null ? HomeRow.ABSENT : table.get(name);
+        if (!batch.getFresh() && pending.of(name, row) != null) {
+            return MISROUTED;
+        }
         if (write.getClient() == 0) {
             boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
             return due
@@ -278,7 +280,7 @@ public final class HomeState implements RangeState {
     private void mend(HomeMend mend, Changes changes) {
         for (Place place : mend.getRowsList()) {
             ItemName name = ItemName.of(place.getName());
-            Pending dropped = pending.of(name);
+            Pending dropped = pending.of(name, table().get(name));
             if (dropped != null) {
                 pending.remove(dropped.change.getVersion());
             }

@@ -146,7 +146,7 @@ public final class LocateService {
         if (!row.exists()) {
             return;
         }
-        Change pending = state.arrived(name);
+        Change pending = state.arrived(name, row);
         if (pending == null
                 || reply.getArrivingList().stream()
                                 .mapToInt(WireItem::getSerializedSize)

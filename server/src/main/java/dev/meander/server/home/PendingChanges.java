@@ -23,8 +23,8 @@ final class PendingChanges {
     private @Nullable Pending[] changes = new Pending[LEAST_ROOM];
     private int first;
     private int end;
-    /** Made when a name is first looked up, which writes of new items never do. */
-    private @Nullable Map<ItemName, Pending> byName;
+    /** The row of a deleted item may be swept away while its change is pending, so these are also kept by name. */
+    private final Map<ItemName, Pending> deletes = new HashMap<>();
 
     /** Its version must be the highest yet. */
     void add(Pending pending) {
@@ -33,14 +33,14 @@ final class PendingChanges {
         }
         versions[end] = pending.change.getVersion();
         changes[end++] = pending;
-        if (byName != null) {
-            byName.put(pending.name, pending);
+        if (pending.change.getDeleted()) {
+            deletes.put(pending.name, pending);
         }
     }
 
     @Nullable
     Pending remove(long version) {
-        int at = Arrays.binarySearch(versions, first, end, version);
+        int at = version == lowestVersion() ? first : Arrays.binarySearch(versions, first, end, version);
         Pending removed = at < 0 ? null : changes[at];
         if (removed == null) {
             return null;
@@ -49,26 +49,21 @@ final class PendingChanges {
         while (first < end && changes[first] == null) {
             first++;
         }
-        if (first == end) {
-            byName = null;
-        } else if (byName != null) {
-            byName.remove(removed.name);
+        if (removed.change.getDeleted()) {
+            deletes.remove(removed.name);
         }
         return removed;
     }
 
+    /** The name's pending change. The row of an item that exists has the version of its last change. */
     @Nullable
-    Pending of(ItemName name) {
-        if (first == end) {
-            return null;
+    Pending of(ItemName name, HomeRow row) {
+        if (!row.exists()) {
+            return deletes.isEmpty() ? null : deletes.get(name);
         }
-        if (byName == null) {
-            byName = new HashMap<>();
-            for (Pending each : all()) {
-                byName.put(each.name, each);
-            }
-        }
-        return byName.get(name);
+        int at = row.version() < lowestVersion() ? -1 : Arrays.binarySearch(versions, first, end, row.version());
+        Pending found = at < 0 ? null : changes[at];
+        return found != null && found.name.equals(name) ? found : null;
     }
 
     /** {@link Long#MAX_VALUE} if there is none. */

@@ -21,17 +21,21 @@ class PendingChangesTest {
             if (model.isEmpty() || random.nextInt(10) < (version / 200 % 2 == 0 ? 7 : 2)) {
                 ItemName name = ItemName.of("bikes".getBytes(UTF_8), ("b" + version).getBytes(UTF_8));
                 model.add(new Pending(
-                        name, Change.newBuilder().setVersion(version).build()));
+                        name,
+                        Change.newBuilder()
+                                .setVersion(version)
+                                .setDeleted(version % 5 == 0)
+                                .build()));
                 changes.add(model.getLast());
                 if (random.nextInt(20) == 0) {
-                    assertThat(changes.of(name)).isSameAs(model.getLast());
+                    assertThat(changes.of(name, rowAfter(model.getLast()))).isSameAs(model.getLast());
                 }
             } else {
                 Pending done = model.remove(random.nextInt(model.size()));
                 assertThat(changes.remove(done.change.getVersion())).isSameAs(done);
                 assertThat(changes.remove(done.change.getVersion())).isNull();
                 if (random.nextInt(20) == 0) {
-                    assertThat(changes.of(done.name)).isNull();
+                    assertThat(changes.of(done.name, rowAfter(done))).isNull();
                 }
             }
             assertThat(changes.all()).isEqualTo(model);
@@ -41,5 +45,9 @@ class PendingChangesTest {
                                     ? Long.MAX_VALUE
                                     : model.getFirst().change.getVersion());
         }
+    }
+
+    private static HomeRow rowAfter(Pending pending) {
+        return pending.change.getDeleted() ? HomeRow.ABSENT : new HomeRow(1, pending.change.getVersion(), List.of());
     }
 }
