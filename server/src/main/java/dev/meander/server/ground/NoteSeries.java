@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NoteSeries {
     private static final int FIRST_ROOM_BYTES = 256;
+    private static final int BUCKET_BITS = 6;
 
     record Position(NotePage page, int end) {
         long number() {
@@ -36,6 +37,15 @@ final class NoteSeries {
     private long bytes;
     private long highestVersion;
 
+    /**
+     * No note from a cell has a higher version than the cell's bucket. Steps come a little out of order, so without
+     * this nearly every arrival would search the last page.
+     */
+    private final long[] highestByBucket = new long[1 << BUCKET_BITS];
+
+    /** The same for the notes that were loaded or copied, whatever their cells. */
+    private long unsortedVersion;
+
     NoteSeries(Key key) {
         this.key = key;
     }
@@ -44,6 +54,7 @@ final class NoteSeries {
     void load(byte[] row) {
         pages.add(new NotePage(key, row));
         grew(row.length);
+        unsortedVersion = highestVersion;
     }
 
     boolean isEmpty() {
@@ -57,7 +68,7 @@ final class NoteSeries {
     /** The newest note at this key, if its version is at least the given one. */
     @Nullable
     Note newest(long cell, ItemName name, long version) {
-        if (highestVersion < version) {
+        if (Math.max(unsortedVersion, highestByBucket[bucket(cell)]) < version) {
             return null;
         }
         for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
@@ -77,6 +88,8 @@ final class NoteSeries {
         int before = page.end();
         page.add(number, name, step, fromLat, fromLon);
         grew(page.end() - before);
+        int bucket = bucket(step.getOrigin());
+        highestByBucket[bucket] = Math.max(highestByBucket[bucket], step.getVersion());
     }
 
     /** Newest first, and only those whose {@link NotePage#layerBit} is among these. */
@@ -151,6 +164,11 @@ final class NoteSeries {
     void copy(Position note) {
         lastPage(note.number()).add(note.page, note.end);
         grew(note.end - note.page.previous(note.end));
+        unsortedVersion = highestVersion;
+    }
+
+    private static int bucket(long cell) {
+        return (int) ((cell * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BUCKET_BITS));
     }
 
     private void grew(int added) {
