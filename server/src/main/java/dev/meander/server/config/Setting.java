@@ -50,10 +50,10 @@ public enum Setting {
     SNAPSHOT_CHUNK_BYTES("snapshot.chunk-bytes", 256 << 10, 64, 4 << 20, "The size of one piece of such a copy"),
     WRITES_MAX_PENDING(
             "writes.max-pending",
-            40_000,
+            160_000,
             1,
             10_000_000,
-            "Writes in progress on one server, past which more are refused as overloaded"),
+            "Writes in progress on one server, past which more are refused; half as many for ranges that are late"),
     REPAIR_MS("repair.after-ms", 30_000, 1000, 604_800_000, "Silence after which a server's replicas are replaced"),
     ZONE_REPAIR_MS(
             "repair.zone-after-ms",

@@ -21,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,7 +45,7 @@ final class GroundCaller {
     private final Services services;
     private final Replicas replicas;
     private final StepService local;
-    private final BooleanSupplier roomForLate;
+    final WriteRoom room;
     private final Map<Long, GroundTarget> targets = new LinkedHashMap<>();
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
@@ -56,22 +55,43 @@ final class GroundCaller {
     private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
     private boolean flushDue;
 
-    /**
-     * {@code roomForLate} says whether the server can afford another write to ground that is keeping others waiting.
-     */
-    GroundCaller(Services services, Replicas replicas, StepService local, BooleanSupplier roomForLate) {
+    GroundCaller(Services services, Replicas replicas, StepService local, WriteRoom room) {
         this.services = services;
         this.replicas = replicas;
         this.local = local;
-        this.roomForLate = roomForLate;
+        this.room = room;
     }
 
-    /** Finds out whether the key's range can take a write, at once if it can be told. The verdict is null if so. */
-    void check(Key key, Consumer<@Nullable Failure> verdict) {
+    /**
+     * Finds out whether the ranges of a write's keys can take it, at once if that can be told. The verdict is null if so.
+     */
+    void check(@Nullable Key key, @Nullable Key other, Consumer<@Nullable Failure> verdict) {
+        if (key == null && other == null) {
+            verdict.accept(null);
+        } else if (key == null) {
+            check(other, null, verdict);
+        } else {
+            ClusterMap.Route route = services.map().route(key);
+            boolean single = other == null || (route != null && route.span().contains(other));
+            checkRange(
+                    key,
+                    route,
+                    single
+                            ? verdict
+                            : failure -> {
+                                if (failure == null) {
+                                    check(other, null, verdict);
+                                } else {
+                                    verdict.accept(failure);
+                                }
+                            });
+        }
+    }
+
+    private void checkRange(Key key, ClusterMap.@Nullable Route route, Consumer<@Nullable Failure> verdict) {
         long now = services.loop().nanos();
-        ClusterMap.Route route = services.map().route(key);
-        GroundTarget target = route == null ? null : targets.get(route.range().getId());
-        Failure refusal = target == null ? null : target.refusal(now);
+        GroundTarget target = existingTarget(route);
+        Failure refusal = target == null ? null : target.admit(now);
         if (refusal != null || heardLately(route, target, now)) {
             verdict.accept(refusal);
         } else {
@@ -79,8 +99,15 @@ final class GroundCaller {
         }
     }
 
-    boolean hasRoomForLate() {
-        return roomForLate.getAsBoolean();
+    /** Why no write should join those that wait for the key's range, or null. */
+    @Nullable
+    Failure admit(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target == null ? null : target.admit(services.loop().nanos());
+    }
+
+    private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {
+        return route == null ? null : targets.get(route.range().getId());
     }
 
     void send(Key key, Change change, Sender sender) {

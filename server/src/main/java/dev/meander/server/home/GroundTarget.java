@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.GroundCaller.Step;
@@ -43,6 +44,7 @@ final class GroundTarget {
     private final GroundCaller caller;
     private final GroundLeader leader;
     private final GroundPace pace = new GroundPace();
+    private final Admission admission = new Admission();
     private final List<Call> calls = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
     private List<Probe> probes = new ArrayList<>();
@@ -80,15 +82,15 @@ final class GroundTarget {
 
     /** Why no new write should wait for this range, or null. */
     @Nullable
-    Failure refusal(long nowNanos) {
-        if (!pace.isLate(nowNanos)
-                || (!pace.isSwamped(nowNanos, services.map().failover().stallNanos()) && caller.hasRoomForLate())) {
+    Failure admit(long nowNanos) {
+        if (admission.admit() && !(admission.isLate() && caller.room.isHalfFull())) {
             return null;
         }
-        services.counters().count(WRITES_GROUND_BEHIND);
+        Failure behind = Overload.refuse(
+                services.counters(), WRITES_GROUND_BEHIND, "range " + id() + " is behind with its writes");
         // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
         return nowNanos - answeredNanos < services.map().failover().electionNanos()
-                ? Wire.failure(Failure.Code.OVERLOADED, "range " + id() + " is behind with its writes")
+                ? behind
                 : Wire.failure(
                         Failure.Code.UNAVAILABLE,
                         cause != null ? cause : "range " + id() + " has stopped taking writes");
@@ -155,14 +157,19 @@ final class GroundTarget {
 
     private void survey() {
         steps.removeIf(step -> !step.sender().isWaiting());
+        int length = steps.size() + probes.size();
         long oldest = oldest(steps);
         for (Call call : calls) {
             oldest = Math.min(oldest, oldest(call.steps));
+            length += call.steps.size();
         }
         for (Probe probe : probes) {
             oldest = Math.min(oldest, probe.beganNanos);
         }
-        pace.waiting(oldest);
+        admission.observe(
+                length,
+                Math.max(0, services.loop().nanos() - oldest),
+                services.map().failover().stallNanos());
     }
 
     private static long oldest(List<Step> steps) {
@@ -240,13 +247,11 @@ final class GroundTarget {
         heardNanos = Math.max(heardNanos, call.sentNanos);
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
-        if (pace.isLate(now)) {
-            survey();
-        }
         reply.getHintsList().forEach(services.map()::learn);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
             Step step = call.steps.get(i);
+            admission.finished(1, step.beganNanos(), now);
             if (reply.getResults(i) == StepReply.Result.NOT_HERE) {
                 caller.route(step);
             } else if (reply.getResults(i) == StepReply.Result.FORWARD) {

@@ -100,17 +100,14 @@ final class HomeLeader {
         }
     }
 
-    /** Hands each write that slow ground is keeping waiting to {@code held}. */
-    void tick(long nowNanos, Consumer<Request> held) {
+    void tick(long nowNanos) {
         proceed();
         log.tick(nowNanos);
-        List<Turn> old = turns.values().stream()
-                .takeWhile(turn -> nowNanos - turn.createdNanos > GroundPace.LATE_NANOS)
-                .toList();
-        for (Turn turn : old) {
-            turn.giveUpIfStuck(nowNanos);
-            turn.reportIfHeld(nowNanos, held);
-        }
+        long stuckNanos = services.map().failover().stuckNanos();
+        turns.values().stream()
+                .takeWhile(turn -> nowNanos - turn.createdNanos > stuckNanos)
+                .toList()
+                .forEach(turn -> turn.giveUpIfStuck(nowNanos));
     }
 
     /** Starts to delete items that have expired, until so many such deletes are running. */

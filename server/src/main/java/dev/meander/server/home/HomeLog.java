@@ -1,9 +1,11 @@
 package dev.meander.server.home;
 
+import static dev.meander.server.base.Counters.Event.WRITES_HOME_BEHIND;
+import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
 import static dev.meander.server.home.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
 
-import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.server.range.Leadership;
 import dev.meander.wire.Command;
@@ -11,20 +13,28 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.Place;
 import dev.meander.wire.Write;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers what the turns of one home have to log into an entry a pulse, and hands each its decision. */
 final class HomeLog {
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final long QUIET_NANOS = 1_000_000_000L;
 
+    /** The writes of one entry, which have waited since the first of them came. */
+    private record Entry(int writes, long beganNanos) {}
+
     private final HomeLeader home;
+    private final Admission admission = new Admission();
+    private final ArrayDeque<Entry> proposed = new ArrayDeque<>();
     private final Leadership leadership;
     private final List<Place> done = new ArrayList<>();
     private List<Turn> toRenumber = new ArrayList<>();
     private List<Turn> toLog = new ArrayList<>();
     private int toLogBytes;
+    private long toLogNanos;
     /** About the highest version that the writes added so far will get. */
     private long highestVersion;
 
@@ -36,16 +46,27 @@ final class HomeLog {
         this.leadership = leadership;
     }
 
+    /** Why this home takes no further write now, or null. */
+    @Nullable
+    Failure admit() {
+        return admission.admit() && !(admission.isLate() && home.ground.room.isHalfFull())
+                ? null
+                : Overload.refuse(
+                        home.services.counters(), WRITES_HOME_BEHIND, "the item's home is behind with its log");
+    }
+
     void add(Turn turn) {
         Write write = turn.write();
         long version = Math.max(
                 Math.max(highestVersion, home.state.highestVersion()) + write.getFolded() + 1,
                 Math.max(write.getStamp() + 1, home.services.clock().now()));
         if (write.getFolded() > 0 && !home.services.clock().admitsVersion(version)) {
-            turn.refuseSoon(Wire.failure(Failure.Code.OVERLOADED, "a home takes a million puts a second at most"));
+            turn.refuseSoon(Overload.refuse(
+                    home.services.counters(), WRITES_ITEM_BUSY, "a home takes a million puts a second at most"));
             return;
         }
         highestVersion = version;
+        toLogNanos = toLog.isEmpty() ? home.services.loop().nanos() : toLogNanos;
         toLog.add(turn);
         toLogBytes += turn.write().getSerializedSize();
         if (toLogBytes > MAX_BATCH_BYTES) {
@@ -66,6 +87,10 @@ final class HomeLog {
     }
 
     void tick(long nowNanos) {
+        admission.observe(
+                proposed.stream().mapToInt(Entry::writes).sum(),
+                proposed.isEmpty() ? 0 : nowNanos - proposed.element().beganNanos,
+                home.services.map().failover().stallNanos());
         if (!toRenumber.isEmpty() || nowNanos - proposedNanos > QUIET_NANOS) {
             flush();
         }
@@ -113,6 +138,7 @@ final class HomeLog {
             }
         }
         Command command = Command.newBuilder().setHome(batch).build();
+        proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
         if (!leadership.propose(
                 command, result -> logged(again, writes, (Decision[]) requireNonNull(result)), home::end)) {
             home.end();
@@ -124,6 +150,8 @@ final class HomeLog {
             home.end();
             return;
         }
+        Entry entry = proposed.remove();
+        admission.finished(entry.writes, entry.beganNanos, home.services.loop().nanos());
         int next = 0;
         for (Turn turn : again) {
             turn.drive(requireNonNull(decisions[next++].pending(), "a pending change has vanished"));

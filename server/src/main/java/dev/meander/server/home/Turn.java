@@ -2,6 +2,7 @@ package dev.meander.server.home;
 
 import static dev.meander.server.base.Counters.Event.FLOOR_REFUSALS;
 import static dev.meander.server.base.Counters.Event.MOVES_ACROSS_RANGES;
+import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
 import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
 import static dev.meander.server.home.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +13,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeLeader.Request;
 import dev.meander.server.home.HomeState.Decision;
@@ -24,7 +26,6 @@ import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,16 +73,19 @@ final class Turn implements GroundCaller.Sender {
         this.name = name;
     }
 
+    /** Waiting behind this write counts as joining the queue that it is in. */
     void enqueue(Request next) {
         if (queued == null) {
             queued = new ArrayDeque<>();
         }
-        if (queued.size() < MAX_QUEUED_PER_NAME
-                && (!isHeld(home.services.loop().nanos()) || home.ground.hasRoomForLate())) {
+        Failure refusal = queued.size() >= MAX_QUEUED_PER_NAME
+                ? Overload.refuse(
+                        home.services.counters(), WRITES_ITEM_BUSY, "too many writes of this item are waiting")
+                : pending != null ? home.ground.admit(stepKey()) : home.log.admit();
+        if (refusal == null) {
             queued.add(next);
         } else {
-            next.reply()
-                    .accept(failed(Wire.failure(Failure.Code.OVERLOADED, "too many writes of this item are waiting")));
+            next.reply().accept(failed(refusal));
         }
     }
 
@@ -92,6 +96,11 @@ final class Turn implements GroundCaller.Sender {
         departing = false;
         verdict = StepReply.Result.DONE;
         waitingNanos = home.services.loop().nanos();
+        Failure refusal = home.log.admit();
+        if (refusal != null) {
+            refuseSoon(refusal);
+            return;
+        }
         Write write = next.write();
         cell = write.getDelete() || write.getPatch().getKeepPosition()
                 ? HomeRow.NOWHERE
@@ -102,7 +111,7 @@ final class Turn implements GroundCaller.Sender {
         if (write.getTtlMs() > 0 && home.services.wallClock().latestMillis() == 0) {
             awaitTime(next);
         } else {
-            check(cell, () -> check(origin, () -> inspect(origin)));
+            check(origin);
         }
     }
 
@@ -152,16 +161,14 @@ final class Turn implements GroundCaller.Sender {
     }
 
     /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
-    private void check(long groundCell, Runnable then) {
-        if (groundCell == HomeRow.NOWHERE) {
-            then.run();
-            return;
-        }
-        home.ground.check(name.groundKey(groundCell), failure -> {
+    private void check(long origin) {
+        Key to = cell == HomeRow.NOWHERE ? null : name.groundKey(cell);
+        Key from = origin == HomeRow.NOWHERE ? null : name.groundKey(origin);
+        home.ground.check(to, from, failure -> {
             if (!home.isCurrent()) {
                 home.end();
             } else if (failure == null) {
-                then.run();
+                inspect(origin);
             } else {
                 refuseSoon(failure);
             }
@@ -304,21 +311,6 @@ final class Turn implements GroundCaller.Sender {
             String cause = home.ground.describeOwner(stepKey()) + " has yet to take an earlier change of this item";
             answer(failed(Wire.failure(Failure.Code.IN_DOUBT, cause)));
             answerQueued(failed(Wire.failure(Failure.Code.UNAVAILABLE, cause)));
-        }
-    }
-
-    private boolean isHeld(long nowNanos) {
-        return nowNanos - waitingNanos > GroundPace.LATE_NANOS && (pending != null || !proposed);
-    }
-
-    void reportIfHeld(long nowNanos, Consumer<Request> held) {
-        if (isHeld(nowNanos)) {
-            if (request != null) {
-                held.accept(request);
-            }
-            if (queued != null) {
-                queued.forEach(held);
-            }
         }
     }
 

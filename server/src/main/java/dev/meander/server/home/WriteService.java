@@ -8,8 +8,8 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
-import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Leadership;
@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
-    private static final long MAX_PENDING_BYTES = Heap.share(64 << 20, 32);
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
 
@@ -44,23 +43,15 @@ public final class WriteService {
     private final Replicas replicas;
     private final GroundCaller ground;
     private final BooleanSupplier crowdsOutReads;
-    private final WriteLimit limit;
+    private final WriteRoom room;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
-    private long pending;
-    private long pendingBytes;
-    /**
-     * Those of the pending writes that slow ground was keeping at the last tick. They take no room from other ground.
-     */
-    private long held;
-
-    private long heldBytes;
 
     public WriteService(Services services, Replicas replicas, StepService steps, BooleanSupplier crowdsOutReads) {
         this.crowdsOutReads = crowdsOutReads;
         this.services = services;
         this.replicas = replicas;
-        this.limit = new WriteLimit(services.settings().get(Setting.WRITES_MAX_PENDING));
-        this.ground = new GroundCaller(services, replicas, steps, this::hasRoomForLate);
+        this.room = new WriteRoom(services.settings().get(Setting.WRITES_MAX_PENDING));
+        this.ground = new GroundCaller(services, replicas, steps, room);
         replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
                 .filter(HomeLeader::isCurrent)
                 .forEach(HomeLeader::proceed));
@@ -68,7 +59,6 @@ public final class WriteService {
 
     public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
         Outcomes outcomes = new Outcomes(request.getWritesCount(), reply);
-        long arrivedNanos = services.loop().nanos();
         for (int i = 0; i < request.getWritesCount(); i++) {
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
@@ -85,14 +75,9 @@ public final class WriteService {
             }
             int position = i;
             int bytes = write.getSerializedSize();
-            pending++;
-            pendingBytes += bytes;
+            room.enter(bytes);
             leader.submit(new HomeLeader.Request(name, write, result -> {
-                if (!result.hasFailure()) {
-                    limit.saved(services.loop().nanos() - arrivedNanos);
-                }
-                pending--;
-                pendingBytes -= bytes;
+                room.leave(bytes);
                 outcomes.set(position, result);
             }));
         }
@@ -100,9 +85,6 @@ public final class WriteService {
     }
 
     public void tick(long nowNanos) {
-        limit.tick(pending);
-        held = 0;
-        heldBytes = 0;
         for (HomeLeader leader : List.copyOf(leaders.values())) {
             if (!leader.isCurrent()) {
                 leaders.values().remove(leader);
@@ -112,13 +94,7 @@ public final class WriteService {
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
-                leader.tick(nowNanos, request -> {
-                    // An expiry is not among the pending writes.
-                    if (request.write().getClient() != 0) {
-                        held++;
-                        heldBytes += request.write().getSerializedSize();
-                    }
-                });
+                leader.tick(nowNanos);
                 leader.expire(Math.ceilDiv(MAX_EXPIRING, leaders.size()));
             }
         }
@@ -171,27 +147,14 @@ public final class WriteService {
         } catch (IllegalArgumentException e) {
             return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
         }
-        if (!hasRoomBesideHeld() || crowdsOutReads.getAsBoolean()) {
-            services.counters().count(WRITES_OVERLOADED);
-            return Wire.failure(Failure.Code.OVERLOADED, "the server has too many writes in progress");
+        if (room.isFull()) {
+            return Overload.refuse(
+                    services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
+        }
+        if (crowdsOutReads.getAsBoolean()) {
+            return Overload.refuse(services.counters(), WRITES_OVERLOADED, "the server's searches are behind");
         }
         return null;
-    }
-
-    /** Such writes count as held only from the next tick, so until then they get half of the ordinary room at most. */
-    private boolean hasRoomForLate() {
-        return hasRoom(pending, pendingBytes) && hasRoom(2 * (pending - held), 2 * (pendingBytes - heldBytes));
-    }
-
-    /** No more than a second limit's worth is set aside, however many ranges are slow. */
-    private boolean hasRoomBesideHeld() {
-        return hasRoom(
-                pending - Math.min(held, services.settings().get(Setting.WRITES_MAX_PENDING)),
-                pendingBytes - Math.min(heldBytes, MAX_PENDING_BYTES));
-    }
-
-    private boolean hasRoom(long writes, long bytes) {
-        return limit.admits(writes) && bytes < MAX_PENDING_BYTES;
     }
 
     /** Gathers the results of one request. */

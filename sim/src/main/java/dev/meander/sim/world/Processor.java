@@ -8,6 +8,7 @@ public final class Processor {
     private final World world;
     private long messageNanos;
     private long byteNanos;
+    private long loggedByteNanos;
     private double slowness;
     private long freeAt;
     private long spentNanos;
@@ -27,6 +28,11 @@ public final class Processor {
         this.slowness = slowness;
     }
 
+    /** For each byte written to the log. It stands for applying it too, which is most of what a real write costs. */
+    public void setLogPrice(long byteNanos) {
+        loggedByteNanos = byteNanos;
+    }
+
     public long spentNanos() {
         return spentNanos;
     }
@@ -38,6 +44,10 @@ public final class Processor {
 
     void charge(int bytes, boolean shared) {
         spend(messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + bytes * byteNanos);
+    }
+
+    void chargeLog(int bytes) {
+        spend(bytes * loggedByteNanos);
     }
 
     void chargeTask(long realNanos) {

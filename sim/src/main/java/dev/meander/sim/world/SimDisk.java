@@ -125,6 +125,7 @@ public final class SimDisk implements Disk {
     @Override
     public void append(byte[] batch, Runnable callback) {
         long number = ++appended;
+        loop.computer.processor.chargeLog(batch.length);
         world.witness(Hashing.crc32c().hashBytes(batch).asInt());
         log.add(() -> image.append(number, batch), () -> {
             synced = number;

@@ -1,0 +1,85 @@
+package dev.meander.server.home;
+
+/**
+ * Decides whether one queue of writes takes another. A server has such a queue before the log of each home that it
+ * leads, and one before each ground range that those homes write to, so a slow range refuses only its own writers.
+ *
+ * <p>A queue is <i>late</i> while its oldest write has waited over {@link #LATE_NANOS}. It is in one of four states:
+ *
+ * <ul>
+ *   <li><b>Prompt</b>: not late. It takes every write, so a burst is never refused.
+ *   <li><b>Stalled</b>: late, and no late write has finished. A server has probably died, and an election or a lease
+ *       must run its course. It takes every write, so one failure refuses none.
+ *   <li><b>Draining</b>: late, and late writes are finishing. Each write that finishes earns credit for new ones: more
+ *       than one if it was quicker than {@link #TARGET_NANOS}, and less if slower. So a queue that is offered too much
+ *       settles at that wait, and never runs dry. Time spent stalled does not count against a write. It is prompt again once it is neither late nor refusing.
+ *   <li><b>Stuck</b>: it holds a write that has waited longer than a failure explains. It takes none.
+ * </ul>
+ */
+final class Admission {
+    static final long LATE_NANOS = 250_000_000;
+
+    private static final long TARGET_NANOS = 2 * LATE_NANOS;
+    /** A queue this short is slow for some other reason than its length. */
+    private static final int SHORT = 32;
+
+    private enum State {
+        PROMPT,
+        STALLED,
+        DRAINING,
+        STUCK
+    }
+
+    private State state = State.PROMPT;
+    private long drainingSinceNanos;
+    /** While draining, how many more writes it may take. */
+    private double credit;
+    /** It has run out of credit since the last tick. */
+    private boolean refused;
+
+    /** Called every tick. {@code waitedNanos} is the age of the oldest write, or 0 if there is none. */
+    void observe(int length, long waitedNanos, long stallNanos) {
+        if (waitedNanos <= LATE_NANOS && !refused) {
+            state = State.PROMPT;
+            credit = 0;
+        } else if (waitedNanos > stallNanos) {
+            state = State.STUCK;
+            credit = 0;
+        } else if (state == State.PROMPT) {
+            state = State.STALLED;
+        } else if (state == State.STUCK) {
+            state = State.DRAINING;
+        }
+        refused = false;
+        // A queue that begins to drain may double, since the backlog of a failure elsewhere comes as a burst. Credit
+        // that is left unused never adds up to more.
+        credit = Math.max(state == State.STALLED ? length : Math.min(credit, length), SHORT - length);
+    }
+
+    void finished(int writes, long beganNanos, long nowNanos) {
+        if (state == State.STALLED && nowNanos - beganNanos > LATE_NANOS) {
+            state = State.DRAINING;
+            drainingSinceNanos = nowNanos;
+        }
+        if (state == State.DRAINING) {
+            credit += (double) writes
+                    * TARGET_NANOS
+                    / Math.max(LATE_NANOS, nowNanos - Math.max(beganNanos, drainingSinceNanos));
+        }
+    }
+
+    boolean isLate() {
+        return state != State.PROMPT;
+    }
+
+    /** Whether the queue takes one more write, which is then charged to it. */
+    boolean admit() {
+        if (state != State.DRAINING) {
+            return state != State.STUCK;
+        }
+        boolean paid = credit >= 1;
+        credit -= paid ? 1 : 0;
+        refused |= !paid;
+        return paid;
+    }
+}
