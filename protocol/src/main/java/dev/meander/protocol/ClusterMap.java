@@ -1,5 +1,6 @@
 package dev.meander.protocol;
 
+import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.wire.MapReply;
@@ -72,6 +73,13 @@ public final class ClusterMap {
                 .values();
     }
 
+    /** The first so many of {@link #routes}. The only method that other threads than the map's own may call. */
+    public synchronized List<Route> copyRoutes(Span span, int most) {
+        List<Route> copy = new ArrayList<>();
+        Iterables.limit(routes(span), most).forEach(copy::add);
+        return copy;
+    }
+
     public @Nullable Server server(long node) {
         Listed listed = servers.get(node);
         return listed == null ? null : listed.server;
@@ -101,9 +109,12 @@ public final class ClusterMap {
 
     public void learn(RangeHint hint) {
         Span span = Wire.span(hint.getRange());
-        if (span.isEmpty() || isKnown(span, hint)) {
-            return;
+        if (!span.isEmpty() && !isKnown(span, hint)) {
+            learn(span, hint);
         }
+    }
+
+    private synchronized void learn(Span span, RangeHint hint) {
         if (hint.getRange().getLeaseMs() > failover.leaseMs()) {
             failover = new Failover(failover.electionMs(), hint.getRange().getLeaseMs());
         }

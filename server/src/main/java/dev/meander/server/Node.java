@@ -7,9 +7,6 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
-import dev.meander.protocol.RequestLimits;
-import dev.meander.protocol.Wire;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -20,12 +17,12 @@ import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
 import dev.meander.server.ground.GroundState;
-import dev.meander.server.ground.QueryQueue;
-import dev.meander.server.ground.QueryService;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeState;
 import dev.meander.server.home.LocateService;
 import dev.meander.server.home.WriteService;
+import dev.meander.server.query.Queries;
+import dev.meander.server.query.QueryService;
 import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
@@ -34,15 +31,13 @@ import dev.meander.server.range.SavedState;
 import dev.meander.server.recovery.RecoveryService;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.Disk;
-import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
-import dev.meander.wire.Ping;
 import dev.meander.wire.RangeMeta;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One server: its parts, their tick, and which part takes which message. Made and used only on its loop. */
+/** One server: its parts, their tick, and which part takes which message. Made and used on its loop, but for searches, which may have threads of their own. */
 public final class Node {
     /** Whoever runs the node. After either call the node does nothing more, and its loop should be stopped. */
     public interface Owner {
@@ -64,24 +59,21 @@ public final class Node {
     private final Replicas replicas;
     private final NodeHost host;
     private final ClusterService cluster;
-    private final QueryQueue reads;
-    private final QueryService queries;
+    private final Reception reception;
+    private final Queries queries;
+
+    /** Serves the reads that come to the loop itself. */
+    private final QueryService reads;
+
     private final StepService steps;
     private final WriteService writes;
     private final LocateService locator;
     private final Relay relay;
     private final RecoveryService recovery;
-    private final int clockId;
-
-    /** This machine, once a peer on another has been heard; until then 0, as a pause would stop the whole cluster. */
-    private int sharedMachine;
-
-    private boolean stopped;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
         this.loop = loop;
-        this.clockId = loop.random().nextInt() | 1;
         this.network = network;
         SavedState saved = SavedState.read(disk.recover(), loop.random());
         ClusterMap map = new ClusterMap(loop.random().nextLong());
@@ -97,15 +89,16 @@ public final class Node {
                 new VersionClock(loop),
                 new Counters());
         shared.calls().setCluster(saved.node().getCluster());
+        this.reception = new Reception(shared);
         Owner stopping = stopFirst(owner);
         this.services = shared;
         this.replicas =
                 new Replicas(shared, disk, saved, (span, meta) -> newState(shared, span, meta), stopping::refuse);
-        this.reads = new QueryQueue(shared, replicas);
-        this.queries = new QueryService(shared, replicas, reads);
+        this.queries = new Queries(shared, replicas);
+        this.reads = queries.serviceOn(loop, replicas.strain::busy);
         this.steps = new StepService(shared, replicas);
-        this.writes = new WriteService(shared, replicas, steps, reads::isCrowdedOut);
-        this.locator = new LocateService(replicas, reads);
+        this.writes = new WriteService(shared, replicas, steps);
+        this.locator = new LocateService(replicas, reads.queue());
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         this.cluster = new ClusterService(host);
@@ -113,7 +106,11 @@ public final class Node {
     }
 
     public void start() {
-        network.listen(config.listen(), services.calls().serve(config.advertise(), this::receive));
+        network.listen(
+                config.listen(),
+                services.calls().serve(config.advertise(), this::receive),
+                config.settings().queryThreads(),
+                this::serveReadsOn);
         if (host.cluster() == 0 && config.found()) {
             host.joined(loop.random().nextLong(1, Long.MAX_VALUE));
             replicas.found(Span.GROUND, RangeMeta.getDefaultInstance());
@@ -167,76 +164,62 @@ public final class Node {
     }
 
     private void tick() {
-        if (stopped) {
+        if (reception.isClosed()) {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
+        queries.tick();
         replicas.tick();
         writes.tick(loop.nanos());
-        reads.tick(loop.nanos());
         relay.tick(loop.nanos());
         cluster.tick();
+        reception.setCluster(host.cluster());
+        reception.setWhyNoReads(replicas.rollback.isStuck() ? replicas.whyStuck() : null);
+    }
+
+    /** The handler runs on that thread. */
+    private Link.Handler serveReadsOn(Loop thread) {
+        QueryService service = queries.serviceOn(thread, () -> 0);
+        return (link, message) -> {
+            Caller reply = reception.admit(link, message);
+            if (reply != null) {
+                service.handle(message, reply);
+            }
+        };
     }
 
     private void receive(Link link, Message message) {
-        if (stopped) {
+        reception.setCluster(host.cluster());
+        Caller reply = reception.admit(link, message);
+        if (reply == null) {
             return;
         }
-        Arrival arrival = Arrival.of(link, message, loop.nanos(), sharedMachine, clockId);
-        Caller reply = new Caller(link, message.getCall(), host.cluster(), services.clock(), arrival);
-        if (link.access().compareTo(accessFor(message)) < 0) {
-            reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that"));
-        } else if (message.getCluster() != host.cluster() && message.getCluster() != 0 && host.cluster() != 0) {
-            reply.accept(Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster"));
-        } else if (host.cluster() == 0 && !message.hasControl() && !message.hasRecovery()) {
-            reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster"));
-        } else if (recovery.turnsAway(message, reply)) {
+        if (recovery.turnsAway(message, reply)) {
             services.counters().count(Counters.Event.GIVEN_UP_REFUSED);
         } else if (message.getRelayTo() != 0) {
             relay.pass(message, reply);
-        } else if (replicas.rollback.isStuck() && (message.hasQuery() || message.hasFetch())) {
-            reply.accept(Wire.failed(Failure.Code.MISROUTED, replicas.whyStuck()));
         } else {
             dispatch(message, reply);
         }
     }
 
     private void dispatch(Message message, Caller reply) {
-        String excess = RequestLimits.excess(message);
-        if (excess != null) {
-            reply.accept(Wire.failed(Failure.Code.TOO_LARGE, excess));
-            return;
-        }
         switch (message.getBodyCase()) {
-            case QUERY -> queries.query(message.getQuery(), reply);
-            case FETCH -> queries.fetch(message.getFetch(), reply);
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);
             case PEER -> {
                 services.clock().observe(message.getClock());
-                if (message.getMachine() != loop.machine()) {
-                    sharedMachine = loop.machine();
-                }
+                reception.heardPeerOn(message.getMachine());
                 replicas.receive(message.getPeer());
             }
             case SNAPSHOT -> replicas.receive(message.getSnapshot(), reply);
             case MAP ->
                 reply.accept(Message.newBuilder().setMapReply(services.map().changesSince(message.getMap())));
-            case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
             case CONTROL -> cluster.handle(reply.link(), message);
             case RECOVERY -> recovery.handle(message.getRecovery(), reply);
-            default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a request: " + message.getBodyCase()));
+            default -> reads.handle(message, reply);
         }
-    }
-
-    private static Link.Access accessFor(Message message) {
-        return switch (message.getBodyCase()) {
-            case WRITE -> Link.Access.WRITE;
-            case RECOVERY -> Link.Access.ADMIN;
-            case STEP, PEER, SNAPSHOT -> Link.Access.PEER;
-            default -> Link.Access.READ;
-        };
     }
 
     private static RangeState newState(Services services, Span span, RangeMeta meta) {
@@ -262,8 +245,7 @@ public final class Node {
     }
 
     private void stop(Runnable tell) {
-        if (!stopped) {
-            stopped = true;
+        if (reception.close()) {
             tell.run();
         }
     }

@@ -9,6 +9,11 @@ import java.util.function.Consumer;
 /** Whoever waits for the reply to one request. */
 public record Caller(Link link, long call, long cluster, VersionClock clock, Arrival arrival)
         implements Consumer<Message.Builder> {
+    @SuppressWarnings("ReferenceEquality") // the very same connection
+    public boolean is(Link otherLink, long otherCall) {
+        return call == otherCall && link == otherLink;
+    }
+
     @Override
     public void accept(Message.Builder reply) {
         arrival.stamp(reply);

@@ -3,6 +3,8 @@ package dev.meander.server.base;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** How often things have happened on this server, the rare ones above all. */
 public final class Counters {
@@ -50,11 +52,13 @@ public final class Counters {
         CHECKPOINTS
     }
 
-    private final long[] counts = new long[Event.values().length];
+    /** Query threads count too. */
+    private final LongAdder[] counts =
+            Stream.generate(LongAdder::new).limit(Event.values().length).toArray(LongAdder[]::new);
 
     @SuppressWarnings("EnumOrdinal") // only an index into this array
     public void add(Event event, long count) {
-        counts[event.ordinal()] += count;
+        counts[event.ordinal()].add(count);
     }
 
     public void count(Event event) {
@@ -65,7 +69,7 @@ public final class Counters {
         Map<String, Long> all = new TreeMap<>();
         Event[] events = Event.values();
         for (int i = 0; i < events.length; i++) {
-            all.put(events[i].name().toLowerCase(Locale.ROOT), counts[i]);
+            all.put(events[i].name().toLowerCase(Locale.ROOT), counts[i].sum());
         }
         return all;
     }

@@ -7,7 +7,7 @@ import dev.meander.server.config.Settings;
 import dev.meander.wire.Server;
 import org.jspecify.annotations.Nullable;
 
-/** What every part of one server is handed. {@code node} is the id of its disk. */
+/** What every part of one server is handed. {@code node} is the id of its disk. The loop holds {@code layout} while it changes which replicas there are, their descriptors, or whether their rows are in memory; query threads hold it to read those. */
 public record Services(
         long node,
         Loop loop,
@@ -16,7 +16,8 @@ public record Services(
         Settings settings,
         VersionClock clock,
         Counters counters,
-        WallClock wallClock) {
+        WallClock wallClock,
+        SharedLock layout) {
     public Services(
             long node,
             Loop loop,
@@ -25,7 +26,7 @@ public record Services(
             Settings settings,
             VersionClock clock,
             Counters counters) {
-        this(node, loop, calls, map, settings, clock, counters, new WallClock(loop));
+        this(node, loop, calls, map, settings, clock, counters, new WallClock(loop), new SharedLock());
     }
 
     /** For people to read. */

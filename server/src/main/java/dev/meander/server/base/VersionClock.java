@@ -14,7 +14,9 @@ public final class VersionClock {
     private static final long MAX_LEAD_MICROS = 800_000;
 
     private final Loop loop;
-    private long offset;
+
+    /** Query threads read it. */
+    private volatile long offset;
 
     public VersionClock(Loop loop) {
         this.loop = loop;
@@ -41,6 +43,9 @@ public final class VersionClock {
 
     /** For another server's reading, or a version that has been forgotten. */
     public void observe(long micros) {
-        offset += Math.max(0, micros - now());
+        long least = micros - loop.nanos() / 1000;
+        if (least > offset) {
+            offset = least;
+        }
     }
 }

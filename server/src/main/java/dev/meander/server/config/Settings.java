@@ -47,6 +47,12 @@ public final class Settings {
         return Heap.forRanges(get(Setting.MEMORY_MB) << 20);
     }
 
+    /** Threads for searches beside the loop. By default one core is left to the disk and the collector. */
+    public int queryThreads() {
+        int threads = (int) get(Setting.THREADS);
+        return threads > 0 ? threads - 1 : Math.max(0, Runtime.getRuntime().availableProcessors() - 2);
+    }
+
     public Policy placement() {
         return new Policy(
                 get(Setting.RANGE_MAX_ITEMS),

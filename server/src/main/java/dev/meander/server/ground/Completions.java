@@ -2,7 +2,7 @@ package dev.meander.server.ground;
 
 import java.util.stream.LongStream;
 
-/** When this replica learned that its notes were complete, by note number. It starts out knowing of none. */
+/** When this replica learned that its notes were complete, by note number. It starts out knowing of none. Query threads may call {@link #completeBefore}. */
 final class Completions {
     /** Samples closer than this share an entry, which counts as the later: that only sends more notes. */
     private static final long GRAIN_NANOS = 2_000_000;
@@ -25,7 +25,7 @@ final class Completions {
         }
     }
 
-    void completed(long index, long nowNanos) {
+    synchronized void completed(long index, long nowNanos) {
         long number = awaited.takeUpTo(index);
         if (number == 0) {
             return;
@@ -43,7 +43,7 @@ final class Completions {
     }
 
     /** The number up to which notes were known to be complete before that time. */
-    long completeBefore(long nanos) {
+    synchronized long completeBefore(long nanos) {
         return samples.lastBefore(nanos);
     }
 

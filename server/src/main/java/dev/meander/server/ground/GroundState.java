@@ -9,6 +9,7 @@ import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.server.base.Counters;
+import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
@@ -31,6 +32,7 @@ public final class GroundState implements RangeState {
     private static final int MAX_FORWARD_BYTES = 4 << 20;
 
     private final Counters counters;
+    private final SharedLock rowLock = new SharedLock();
     private final Newcomers newcomers = new Newcomers();
     private Span span;
     private @Nullable GroundIndex index;
@@ -59,7 +61,12 @@ public final class GroundState implements RangeState {
         this.notes = new Notes(span.start());
     }
 
-    GroundIndex index() {
+    /** Held by the loop to apply an entry, and by a read for as long as it uses the index or the notes. */
+    public SharedLock rowLock() {
+        return rowLock;
+    }
+
+    public GroundIndex index() {
         return requireNonNull(index, "not resident");
     }
 
@@ -72,7 +79,7 @@ public final class GroundState implements RangeState {
     }
 
     /** What the key holds that is at least as new as that version. */
-    Fetched fetch(long cell, ItemName name, long version) {
+    public Fetched fetch(long cell, ItemName name, long version) {
         Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
         byte[] row = index().get(cell, name);
         Note note = row == null ? notes.newest(cell, name, version) : null;
@@ -96,6 +103,15 @@ public final class GroundState implements RangeState {
 
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
+        rowLock.lockWrite();
+        try {
+            return applyLocked(command, changes);
+        } finally {
+            rowLock.unlockWrite();
+        }
+    }
+
+    private @Nullable Object applyLocked(Command command, Changes changes) {
         if (command.hasForget()) {
             forget(command.getForget(), changes);
             return null;

@@ -6,7 +6,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
-import dev.meander.server.ground.QueryQueue;
+import dev.meander.server.query.ReadQueue;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
@@ -35,9 +35,9 @@ public final class LocateService {
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
     private final Replicas replicas;
-    private final QueryQueue queue;
+    private final ReadQueue queue;
 
-    public LocateService(Replicas replicas, QueryQueue queue) {
+    public LocateService(Replicas replicas, ReadQueue queue) {
         this.replicas = replicas;
         this.queue = queue;
     }
@@ -56,7 +56,8 @@ public final class LocateService {
             return;
         }
         leader.confirm(
-                () -> queue.submit((now, waited, mayWait) -> read(home, key, name, request, now, mayWait), reply),
+                () -> queue.submit(
+                        home.id(), (now, waited, mayWait) -> read(home, key, name, request, now, mayWait), reply),
                 () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
     }
 

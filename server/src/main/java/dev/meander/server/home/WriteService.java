@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +41,10 @@ public final class WriteService {
     private final Services services;
     private final Replicas replicas;
     private final GroundCaller ground;
-    private final BooleanSupplier crowdsOutReads;
     private final WriteRoom room;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
 
-    public WriteService(Services services, Replicas replicas, StepService steps, BooleanSupplier crowdsOutReads) {
-        this.crowdsOutReads = crowdsOutReads;
+    public WriteService(Services services, Replicas replicas, StepService steps) {
         this.services = services;
         this.replicas = replicas;
         this.room = new WriteRoom(services.settings().get(Setting.WRITES_MAX_PENDING));
@@ -150,9 +147,6 @@ public final class WriteService {
         if (room.isFull()) {
             return Overload.refuse(
                     services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
-        }
-        if (crowdsOutReads.getAsBoolean()) {
-            return Overload.refuse(services.counters(), WRITES_OVERLOADED, "the server's searches are behind");
         }
         return null;
     }

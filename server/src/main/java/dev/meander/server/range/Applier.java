@@ -78,8 +78,11 @@ final class Applier {
         }
         switch (command.getActionCase()) {
             case REDESCRIBE -> replica.describe(command.getRedescribe());
-            case SPLIT -> Reshaping.split(replica, command.getSplit().getPartsList());
-            case MERGE -> Reshaping.merge(replica, command.getMerge());
+            case SPLIT ->
+                replica.services()
+                        .layout()
+                        .write(() -> Reshaping.split(replica, command.getSplit().getPartsList()));
+            case MERGE -> replica.services().layout().write(() -> Reshaping.merge(replica, command.getMerge()));
             case ACTION_NOT_SET -> {}
             default -> {
                 checkState(

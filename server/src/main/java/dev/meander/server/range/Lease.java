@@ -11,7 +11,9 @@ final class Lease {
     private record Waiting(long index, long endNanos) {}
 
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-    private long endNanos;
+
+    /** Query threads read it, so it rises only once the rows that it vouches for are there. */
+    private volatile long endNanos;
 
     void granted(long index, long endNanos) {
         if (waiting.size() == MAX_WAITING) {
@@ -22,7 +24,10 @@ final class Lease {
 
     void applied(long index) {
         while (!waiting.isEmpty() && waiting.element().index <= index) {
-            endNanos = Math.max(endNanos, waiting.remove().endNanos);
+            long granted = waiting.remove().endNanos;
+            if (granted > endNanos) {
+                endNanos = granted;
+            }
         }
     }
 

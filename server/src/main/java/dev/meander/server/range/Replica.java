@@ -157,6 +157,7 @@ public final class Replica {
 
     /** {@code repeatedMicros} is the part of the work that every server which the search needs has too. */
     public void recordRead(Area area, double micros, double repeatedMicros) {
+        usedNanos = services.loop().nanos();
         replicas.stir(this);
         reader.readMicros.add(micros);
         if (area instanceof Circle circle) {
@@ -345,8 +346,10 @@ public final class Replica {
     void describe(RangeDescriptor next) {
         checkState(next.getGeneration() > descriptor.getGeneration(), "range %s goes back a generation", id());
         RangeDescriptor old = descriptor;
-        descriptor = next;
-        span = Wire.span(next);
+        services.layout().write(() -> {
+            descriptor = next;
+            span = Wire.span(next);
+        });
         services.map().learn(hint());
         if (raft.isLeader()) {
             // A removed replica gets no more of the log, so it would not hear of its removal from that.
@@ -363,7 +366,7 @@ public final class Replica {
 
     void replaceState(RangeState next) {
         replicas.residency.cancel(this);
-        state = next;
+        services.layout().write(() -> state = next);
     }
 
     /** Jumps to a snapshot. */
@@ -377,10 +380,12 @@ public final class Replica {
                     record.getRange().getMembers());
         }
         applier.jumpTo(record.getRaft().getBaseIndex());
-        replaceState(next);
-        if (record.getRange().getGeneration() > descriptor.getGeneration()) {
-            describe(record.getRange());
-        }
+        services.layout().write(() -> {
+            replaceState(next);
+            if (record.getRange().getGeneration() > descriptor.getGeneration()) {
+                describe(record.getRange());
+            }
+        });
     }
 
     /** Until this process ends, it neither votes, logs, applies nor answers. */

@@ -388,8 +388,10 @@ public final class Replicas {
     /** Removes the replica but not its rows. */
     void retire(Replica replica) {
         replica.standing = Standing.REMOVED;
-        byId.remove(replica.id());
-        byStart.remove(replica.span().start());
+        services.layout().write(() -> {
+            byId.remove(replica.id());
+            byStart.remove(replica.span().start());
+        });
         removed.put(replica.id(), replica.self());
         residency.cancel(replica);
         persistence.removed(replica);
@@ -415,8 +417,10 @@ public final class Replicas {
     private Replica add(Replica replica) {
         checkState(overlapping(replica.span()).isEmpty(), "range %s overlaps another replica", replica.id());
         stir(replica);
-        byId.put(replica.id(), replica);
-        byStart.put(replica.span().start(), replica);
+        services.layout().write(() -> {
+            byId.put(replica.id(), replica);
+            byStart.put(replica.span().start(), replica);
+        });
         services.map().learn(replica.hint());
         return replica;
     }

@@ -225,7 +225,7 @@ final class Residency {
 
     private void evict(RangeState state) {
         state.save(replicas.persistence.changes());
-        state.evict();
+        services.layout().write(state::evict);
     }
 
     private void startReads() {
@@ -260,7 +260,7 @@ final class Residency {
         reads--;
         loadBytes -= reservedBytes;
         if (reading.remove(replica, loader)) {
-            loader.install();
+            services.layout().write(loader::install);
             used += replica.state().memoryBytes();
             staying.put(replica, services.loop().nanos());
             services.loop().schedule(MIN_STAY_NANOS + 1, this::startReads);

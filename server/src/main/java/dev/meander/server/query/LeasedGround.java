@@ -1,4 +1,4 @@
-package dev.meander.server.ground;
+package dev.meander.server.query;
 
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
@@ -7,13 +7,12 @@ import dev.meander.geo.SpanSet;
 import dev.meander.index.Ground;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.Arrival;
+import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireSpan;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,27 +22,20 @@ final class LeasedGround implements Ground {
     private static final int MAX_HINTS = 64;
 
     private final Replicas replicas;
-    private final long nowNanos;
-
-    private final Arrival arrival;
-    private final Runnable onRenewed;
+    private final HeldRanges ranges;
 
     /** Several ranges are read at one instant only if the caller's clock can confirm that all their leases were good then. */
     private final boolean oneRange;
 
     private final boolean anywhere;
     private final List<Span> asked;
-    private final List<Replica> used = new ArrayList<>(4);
-    private boolean metColdRange;
-    private boolean metOldLease;
+    private boolean metFurtherRange;
     private boolean metGap;
 
-    LeasedGround(Replicas replicas, QueryRequest request, long nowNanos, Arrival arrival, Runnable onRenewed) {
-        this.arrival = arrival;
-        this.onRenewed = onRenewed;
-        this.oneRange = request.getOneRange() || arrival.callerClock() == null;
+    LeasedGround(Replicas replicas, QueryRequest request, HeldRanges ranges) {
         this.replicas = replicas;
-        this.nowNanos = nowNanos;
+        this.ranges = ranges;
+        this.oneRange = request.getOneRange() || !ranges.hasCallerClock();
         this.anywhere = request.getSpansCount() == 0;
         if (anywhere) {
             asked = EVERYWHERE;
@@ -56,32 +48,9 @@ final class LeasedGround implements Ground {
         }
     }
 
-    List<Replica> used() {
-        return used;
-    }
-
-    /** Whether the search wanted ground whose lease is being renewed for it. */
-    boolean metOldLease() {
-        return metOldLease;
-    }
-
-    /** See {@code QueryReply.good_for_nanos}. */
-    long goodForNanos() {
-        long least = Long.MAX_VALUE;
-        for (Replica replica : used) {
-            least = Math.min(least, arrival.marginNanos(replica.leaseEndNanos(), replica.leaseNanos()));
-        }
-        return used.size() > 1 ? least : 0;
-    }
-
-    private boolean isCovered(Replica replica) {
-        boolean covers = replica.covers(arrival, onRenewed);
-        metOldLease |= !covers;
-        return covers;
-    }
-
+    /** Whether it left out ground that it can give to a later request. */
     boolean metColdRange() {
-        return metColdRange;
+        return metFurtherRange || ranges.metColdRange();
     }
 
     /** Whether the search wanted any ground that this server could not give it. */
@@ -105,17 +74,15 @@ final class LeasedGround implements Ground {
                 if (replica == null || !replica.span().start().isBefore(to)) {
                     break;
                 }
-                if (replica.mayAnswer(nowNanos) && isCovered(replica)) {
-                    // One load at a time: a search may meet more cold ranges than memory can hold.
-                    if ((!oneRange || used.isEmpty() || used.contains(replica))
-                            && (!metColdRange || replica.state().resident())
-                            && replica.use(nowNanos)) {
-                        if (!used.contains(replica)) {
-                            used.add(replica);
-                        }
-                        return new Part(replica.span().intersect(span), ((GroundState) replica.state()).index());
+                if (ranges.isLeased(replica)) {
+                    boolean allowed = !oneRange
+                            || ranges.held().isEmpty()
+                            || ranges.held().contains(replica);
+                    GroundState state = allowed ? ranges.hold(replica) : null;
+                    if (state != null) {
+                        return new Part(replica.span().intersect(span), state.index());
                     }
-                    metColdRange = true;
+                    metFurtherRange |= !allowed;
                 }
                 from = replica.span().end();
             }
@@ -131,7 +98,10 @@ final class LeasedGround implements Ground {
         SpanSet missing = new SpanSet(anywhere ? area.covering() : asked);
         reply.getAnsweredList().forEach(span -> missing.remove(Wire.span(span)));
         for (Span span : missing.spans()) {
-            for (ClusterMap.Route route : map.routes(span)) {
+            if (!area.meets(span)) {
+                continue;
+            }
+            for (ClusterMap.Route route : map.copyRoutes(span, MAX_HINTS)) {
                 if (reply.getHintsCount() == MAX_HINTS) {
                     return;
                 }

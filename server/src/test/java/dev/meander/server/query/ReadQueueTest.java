@@ -1,4 +1,4 @@
-package dev.meander.server.ground;
+package dev.meander.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,6 @@ import dev.meander.protocol.RemoteClock;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
-import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
@@ -17,18 +16,17 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class QueryQueueTest {
+class ReadQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
     private final Caller caller = new Caller(host, 1, 1, clock, new Arrival(0, 0, null, 0));
-    private final QueryQueue queue =
-            new QueryQueue(new Services(1, host, null, null, null, clock, new Counters()), () -> 1, () -> 0);
+    private final ReadQueue queue = new ReadQueue(host, new Counters(), () -> 0, _ -> true);
     private final List<String> events = new ArrayList<>();
 
     @Test
     void smallRepliesAreWrittenBeforeTheNextPageIsBegun() {
         queue.submitPage(read("page", 250), caller);
-        queue.submit(read("small", 20), caller);
+        queue.submit(1, read("small", 20), caller);
 
         host.pass();
         assertThat(events).containsExactly("small");
@@ -43,7 +41,7 @@ class QueryQueueTest {
         }
 
         for (int i = 0; i < 500; i++) {
-            queue.submit(read("small", 100), caller);
+            queue.submit(1, read("small", 100), caller);
             host.pass();
         }
 
@@ -52,25 +50,45 @@ class QueryQueueTest {
 
     @Test
     void aBacklogIsBorneAsABurstButNotOnceItStands() {
-        for (int i = 0; i < 7500; i++) {
-            queue.submit(read("small", 20), caller);
+        for (int i = 0; i < 4000; i++) {
+            queue.submit(1, read("burst", 100), caller);
         }
-
-        host.now += 100_000_000;
-        queue.submit(read("small", 20), caller);
+        host.pass();
         assertThat(host.refusals).isZero();
-        assertThat(queue.admitLargeAnswer()).isTrue();
+        assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
 
-        host.now += 500_000_000;
-        queue.submit(read("small", 20), caller);
-        assertThat(host.refusals).isOne();
-        assertThat(queue.admitLargeAnswer()).isFalse();
+        for (int i = 0; i < 8000; i++) {
+            queue.submit(1, read("standing", 100), caller);
+        }
+        host.pass();
+        assertThat(host.refusals).isBetween(2990, 3000);
+        assertThat(queue.hasRoomForLargeAnswer(host.now)).isFalse();
+    }
+
+    @Test
+    void aCrowdInOneRangeDoesNotDelayAnother() {
+        for (int i = 0; i < 1000; i++) {
+            queue.submit(1, read("crowd", 20), caller);
+        }
+        queue.submit(2, read("neighbour", 20), caller);
+        host.pass();
+        assertThat(events).hasSize(1001).element(1).isEqualTo("neighbour");
+    }
+
+    @Test
+    void aCancelledReadIsNeitherRunNorAnswered() {
+        queue.submit(1, read("cancelled", 20), caller);
+        queue.submit(2, read("other", 20), new Caller(host, 2, 1, clock, caller.arrival()));
+        queue.cancel(host, caller.call());
+        host.pass();
+        assertThat(events).containsExactly("other");
+        assertThat(host.refusals).isZero();
     }
 
     @Test
     void readsGetThreeQuartersOfASaturatedLoop() {
         for (int i = 0; i < 1000; i++) {
-            queue.submit(read("small", 20), caller);
+            queue.submit(1, read("small", 20), caller);
         }
         host.now += 2_000_000;
 
@@ -82,17 +100,18 @@ class QueryQueueTest {
     @Test
     void aReadThatThrowsFailsAlone() {
         queue.submit(
+                1,
                 (_, _, _) -> {
                     throw new ArrayIndexOutOfBoundsException(64);
                 },
                 caller);
-        queue.submit(read("small", 20), caller);
+        queue.submit(1, read("small", 20), caller);
         host.pass();
         assertThat(host.refusals).isOne();
         assertThat(events).containsExactly("small");
     }
 
-    private QueryQueue.Read read(String name, long micros) {
+    private ReadQueue.Read read(String name, long micros) {
         return (_, _, _) -> {
             events.add(name);
             host.now += 1000 * micros;

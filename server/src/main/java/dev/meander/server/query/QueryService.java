@@ -1,4 +1,4 @@
-package dev.meander.server.ground;
+package dev.meander.server.query;
 
 import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
 import static dev.meander.index.Searcher.MAX_LIMIT;
@@ -6,14 +6,12 @@ import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.geo.SpanSet;
 import dev.meander.index.Searcher;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
@@ -22,6 +20,8 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
+import dev.meander.server.ground.GroundState;
+import dev.meander.server.ground.NoteSelection;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Failure;
@@ -29,14 +29,16 @@ import dev.meander.wire.FetchReply;
 import dev.meander.wire.FetchRequest;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
-import dev.meander.wire.Note;
+import dev.meander.wire.Ping;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireBox;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers queries and fetches from the replicas here that hold a lease, all read at one instant. */
+/** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
 public final class QueryService {
     /** What receiving and answering a request costs, beyond its search. */
     private static final double REQUEST_MICROS = 15;
@@ -56,46 +58,98 @@ public final class QueryService {
 
     private final Services services;
     private final Replicas replicas;
-    private final QueryQueue queue;
+    private final ReadQueue queue;
+    private final ReadLog log;
+    private final BiConsumer<List<Replica>, Arrival> prepare;
     private final Searcher searcher = new Searcher();
 
-    public QueryService(Services services, Replicas replicas, QueryQueue queue) {
+    /** {@code prepare} has the loop make ranges ready for a request, and then unpark the queue. */
+    QueryService(
+            Services services,
+            Replicas replicas,
+            ReadQueue queue,
+            ReadLog log,
+            BiConsumer<List<Replica>, Arrival> prepare) {
         this.services = services;
         this.replicas = replicas;
         this.queue = queue;
+        this.log = log;
+        this.prepare = prepare;
     }
 
-    public void query(QueryRequest request, Caller reply) {
-        Area area;
+    public ReadQueue queue() {
+        return queue;
+    }
+
+    /** Takes a query, a fetch, a ping or a cancellation: all that a read link may carry. */
+    public void handle(Message request, Caller reply) {
         try {
-            area = areaOf(request);
+            switch (request.getBodyCase()) {
+                case QUERY -> query(request.getQuery(), reply);
+                case FETCH -> fetch(request.getFetch(), reply);
+                case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
+                default ->
+                    throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
+            }
         } catch (IllegalArgumentException e) {
             reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
-            return;
+        } catch (RuntimeException | StackOverflowError e) {
+            reply.accept(ReadQueue.failure(e));
         }
-        QueryQueue.Read read = (now, waited, mayWait) -> search(request, area, reply.arrival(), now, waited, mayWait);
+    }
+
+    private void query(QueryRequest request, Caller reply) {
+        Area area = areaOf(request);
+        ReadQueue.Read read = holding(
+                reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
-        } else if (queue.isPressed() && isAtCrowd(request, area)) {
-            queue.submitForCrowd(read, reply);
         } else {
-            queue.submit(read, reply);
+            Key start = request.getSpansCount() > 0
+                    ? Wire.span(request.getSpans(0)).start()
+                    : area instanceof Circle circle ? new Key(circle.cell(), 0) : Key.FIRST;
+            queue.submit(rangeFrom(start), read, reply);
         }
     }
 
-    private boolean isAtCrowd(QueryRequest request, Area area) {
-        Replica replica = request.getSpansCount() > 0
-                ? replicas.ceiling(Wire.span(request.getSpans(0)).start())
-                : area instanceof Circle circle ? replicas.owning(new Key(circle.cell(), 0)) : null;
-        return replica != null && replicas.strain.isCrowded(replica);
+    private void fetch(FetchRequest request, Caller reply) {
+        if (!request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
+            throw new IllegalArgumentException("malformed layer or id");
+        }
+        Key start = request.getPlacesCount() == 0
+                ? Key.FIRST
+                : new Key(request.getPlaces(0).getCell(), 0);
+        queue.submit(
+                rangeFrom(start),
+                holding(reply.arrival(), (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
+                reply);
     }
 
-    public void fetch(FetchRequest request, Caller reply) {
-        if (request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
-            queue.submit((now, waited, mayWait) -> fetch(request, reply.arrival(), now, mayWait), reply);
-        } else {
-            reply.accept(Wire.failed(Failure.Code.INVALID, "malformed layer or id"));
+    private long rangeFrom(Key key) {
+        services.layout().lockRead();
+        try {
+            Replica replica = replicas.ceiling(key);
+            return replica == null ? 0 : replica.id();
+        } finally {
+            services.layout().unlockRead();
         }
+    }
+
+    /** As {@link ReadQueue.Read}, with the ranges that it holds. */
+    private interface GroundRead {
+        Message.@Nullable Builder run(HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait);
+    }
+
+    private ReadQueue.Read holding(Arrival arrival, GroundRead read) {
+        return (now, waited, mayWait) -> {
+            try (HeldRanges ranges = new HeldRanges(services.layout(), arrival, now)) {
+                Message.Builder reply = read.run(ranges, now, waited, mayWait);
+                if (!ranges.awaited().isEmpty()) {
+                    prepare.accept(ranges.awaited(), arrival);
+                }
+                return reply;
+            }
+        };
     }
 
     private static Area areaOf(QueryRequest request) {
@@ -120,21 +174,29 @@ public final class QueryService {
     }
 
     private Message.@Nullable Builder search(
-            QueryRequest request, Area area, Arrival arrival, long nowNanos, long waitedNanos, boolean mayWait) {
-        LeasedGround ground = new LeasedGround(replicas, request, nowNanos, arrival, queue::unpark);
+            QueryRequest request, Area area, HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait) {
+        LeasedGround ground = new LeasedGround(replicas, request, ranges);
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
-        if (ground.metOldLease() && mayWait) {
+        long endNanos = services.loop().nanos();
+        boolean oneInstant = ranges.isOneInstant(endNanos);
+        if ((ranges.metOldLease() || !oneInstant) && mayWait) {
             return null;
         }
-        if (ground.metColdRange() && !ground.used().isEmpty()) {
+        if (!oneInstant) {
+            return Wire.failed(Failure.Code.MISROUTED, "a lease ended during the search");
+        }
+        if (ground.metColdRange() && !ranges.held().isEmpty()) {
             // Waiting for all of it could be waiting for more than memory holds.
             reply.setCold(true);
         } else if (ground.metColdRange() && mayWait) {
             return null;
         }
-        if (reply.getPageFull() && request.getLimit() == 0 && !request.getLaterPage() && !queue.admitLargeAnswer()) {
-            return Wire.failed(Failure.Code.OVERLOADED, "the server has too many large answers in progress");
+        if (reply.getPageFull()
+                && request.getLimit() == 0
+                && !request.getLaterPage()
+                && !queue.hasRoomForLargeAnswer(nowNanos)) {
+            return queue.refusal("no large answer is begun while others are behind");
         }
         Area searched =
                 area instanceof Circle circle && radius < circle.radiusMeters() ? circle.withRadius(radius) : area;
@@ -144,24 +206,26 @@ public final class QueryService {
             // A sole reply needs only the notes that are not complete, however long it has waited.
             long windowNanos =
                     request.getWindowMicros() * 1000 + (request.getWindowMicros() == SOLE_WINDOW ? 0 : waitedNanos);
-            for (Replica replica : ground.used()) {
+            for (Replica replica : ranges.held()) {
                 if (windowNanos > replica.retentionNanos() * USABLE_RETENTION) {
                     return Wire.failed(
                             Failure.Code.OUTLASTED,
                             "the query has run for longer than range " + replica.id() + " keeps its notes of moves");
                 }
             }
-            addNotes(request, searched, ground, nowNanos - windowNanos, reply);
+            NoteSelection notes = new NoteSelection(request, searched, reply);
+            ranges.held().forEach(replica -> notes.addFrom((GroundState) replica.state(), nowNanos - windowNanos));
+            services.counters().add(NOTES_SENT, reply.getNotesCount());
             reply.setWindowMicros(windowNanos / 1000);
         }
         if (!reply.getPageFull() || request.getLimit() > 0) {
             ground.addHints(services.map(), searched, reply);
         }
-        double micros = costMicros(reply, nowNanos);
+        double micros = costMicros(reply, endNanos - nowNanos);
         double repeated = request.getWindowMicros() > SOLE_WINDOW ? Math.min(micros, REPEATED_MICROS) : 0;
-        int ranges = ground.used().size();
-        ground.used().forEach(replica -> replica.recordRead(area, micros / ranges, repeated / ranges));
-        reply.setGoodForNanos(ground.goodForNanos());
+        int shares = ranges.held().size();
+        ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
+        reply.setGoodForNanos(ranges.goodForNanos());
         services.counters().count(QUERIES);
         return Message.newBuilder().setNanos(nowNanos).setQueryReply(reply.setLoad(queue.load()));
     }
@@ -175,62 +239,26 @@ public final class QueryService {
                 : request.toBuilder().setPageBytes(DEFAULT_PAGE_BYTES).build();
     }
 
-    private double costMicros(QueryReply.Builder reply, long beganNanos) {
-        double micros =
-                REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, (services.loop().nanos() - beganNanos) / 1e3);
+    private static double costMicros(QueryReply.Builder reply, long searchNanos) {
+        double micros = REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, searchNanos / 1e3);
         for (int i = 0; i < reply.getLayersCount(); i++) {
             micros += reply.getLayers(i).getPacks().size() * MICROS_PER_BYTE;
         }
         return micros;
     }
 
-    /** The recent moves from the answered ground to some other part of the area. */
-    private void addNotes(
-            QueryRequest request, Area area, LeasedGround ground, long sinceNanos, QueryReply.Builder reply) {
-        SpanSet answered = new SpanSet();
-        reply.getAnsweredList().forEach(span -> answered.add(Wire.span(span)));
-        // A key that is read in several pages is a source of notes in each, and a safe destination in none.
-        SpanSet origins = new SpanSet(answered.spans());
-        if (reply.hasReadUpTo()) {
-            origins.add(Wire.keySpan(reply.getReadUpTo()));
-        }
-        request.getReadUpToList().forEach(place -> answered.remove(Wire.keySpan(place)));
-        long layerBits = request.getLayersCount() == 0 ? NotePage.ALL_LAYERS : 0;
-        for (String layer : request.getLayersList()) {
-            byte[] bytes = layer.getBytes(UTF_8);
-            layerBits |= NotePage.layerBit(bytes, 0, bytes.length);
-        }
-        for (Replica replica : ground.used()) {
-            // A crowd leaves thousands a second, and few concern this query, so the cheapest tests come first.
-            ((GroundState) replica.state()).forEachNoteSince(sinceNanos, layerBits, (page, end) -> {
-                if (!page.endsIn(end, area)
-                        || !origins.contains(page.origin(end))
-                        || answered.contains(page.destination(end))) {
-                    return;
-                }
-                Note note = page.toWire(end);
-                if (area.contains(note.getFromLat(), note.getFromLon())
-                        && (request.getLayersCount() == 0
-                                || request.getLayersList()
-                                        .contains(ItemName.of(note.getName()).layer()))) {
-                    reply.addNotes(note);
-                    services.counters().count(NOTES_SENT);
-                }
-            });
-        }
-    }
-
-    private Message.@Nullable Builder fetch(FetchRequest request, Arrival arrival, long nowNanos, boolean mayWait) {
+    private Message.@Nullable Builder fetch(FetchRequest request, HeldRanges ranges, boolean mayWait) {
         FetchReply.Builder reply = FetchReply.newBuilder();
         int bytes = 0;
         for (Place place : request.getPlacesList()) {
             ItemName name = ItemName.of(place.getName());
             Key key = name.groundKey(place.getCell());
             Replica replica = Span.GROUND.contains(key) ? replicas.owning(key) : null;
-            boolean leased = replica != null && replica.kind() == RangeKind.GROUND && replica.mayAnswer(nowNanos);
+            boolean leased = replica != null && replica.kind() == RangeKind.GROUND && ranges.isLeased(replica);
+            GroundState state = replica != null && leased ? ranges.hold(replica) : null;
             Fetched fetched;
-            if (replica != null && leased && replica.use(nowNanos) && replica.covers(arrival, queue::unpark)) {
-                fetched = ((GroundState) replica.state()).fetch(place.getCell(), name, place.getVersion());
+            if (state != null) {
+                fetched = state.fetch(place.getCell(), name, place.getVersion());
 
             } else if (leased && mayWait) {
                 if (reply.getResultsCount() == 0) {
@@ -238,7 +266,7 @@ public final class QueryService {
                 }
                 break;
             } else {
-                fetched = Fetched.newBuilder().setFailure(replicas.notHere(key)).build();
+                fetched = Fetched.newBuilder().setFailure(notHere(key)).build();
             }
             reply.addResults(fetched);
             bytes += fetched.getSerializedSize();
@@ -248,5 +276,11 @@ public final class QueryService {
         }
         services.counters().count(FETCHES);
         return Message.newBuilder().setFetchReply(reply);
+    }
+
+    private Failure notHere(Key key) {
+        Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, "the range is not on this server").toBuilder();
+        services.map().copyRoutes(new Span(key, Key.END), 1).forEach(route -> failure.addHints(route.hint()));
+        return failure.build();
     }
 }

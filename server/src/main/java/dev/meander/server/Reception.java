@@ -1,0 +1,99 @@
+package dev.meander.server;
+
+import dev.meander.protocol.Link;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Arrival;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.Services;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
+final class Reception {
+    private final Services services;
+    private final int clockId;
+    private volatile long cluster;
+    private volatile boolean closed;
+    private volatile @Nullable String whyNoReads;
+
+    /** This machine, once a peer on another has been heard; until then 0, as a pause would stop the whole cluster. */
+    private volatile int sharedMachine;
+
+    Reception(Services services) {
+        this.services = services;
+        this.clockId = services.loop().random().nextInt() | 1;
+    }
+
+    /** Null if the request goes no further, in which case it has had any reply that it gets. */
+    @Nullable
+    Caller admit(Link link, Message request) {
+        if (closed) {
+            return null;
+        }
+        long own = cluster;
+        Arrival arrival = Arrival.of(link, request, services.loop().nanos(), sharedMachine, clockId);
+        Caller caller = new Caller(link, request.getCall(), own, services.clock(), arrival);
+        Message.Builder refusal = refusal(link, request, own);
+        if (refusal != null) {
+            caller.accept(refusal);
+        }
+        return refusal == null ? caller : null;
+    }
+
+    private Message.@Nullable Builder refusal(Link link, Message request, long own) {
+        if (link.access().compareTo(accessFor(request)) < 0) {
+            return Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that");
+        }
+        if (request.getCluster() != own && request.getCluster() != 0 && own != 0) {
+            return Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster");
+        }
+        if (own == 0 && !request.hasControl() && !request.hasRecovery()) {
+            return Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster");
+        }
+        String reason = request.hasQuery() || request.hasFetch() ? whyNoReads : null;
+        if (reason != null) {
+            return Wire.failed(Failure.Code.MISROUTED, reason);
+        }
+        String excess = RequestLimits.excess(request);
+        return excess == null ? null : Wire.failed(Failure.Code.TOO_LARGE, excess);
+    }
+
+    private static Link.Access accessFor(Message message) {
+        return switch (message.getBodyCase()) {
+            case WRITE -> Link.Access.WRITE;
+            case RECOVERY -> Link.Access.ADMIN;
+            case STEP, PEER, SNAPSHOT -> Link.Access.PEER;
+            default -> Link.Access.READ;
+        };
+    }
+
+    void setCluster(long cluster) {
+        if (this.cluster != cluster) {
+            this.cluster = cluster;
+        }
+    }
+
+    /** Null if reads are welcome. Otherwise they would find no lease, and this says why. */
+    void setWhyNoReads(@Nullable String reason) {
+        whyNoReads = reason;
+    }
+
+    void heardPeerOn(int machine) {
+        if (sharedMachine == 0 && machine != services.loop().machine()) {
+            sharedMachine = services.loop().machine();
+        }
+    }
+
+    /** From now on requests get no reply. False if it was closed already. */
+    boolean close() {
+        boolean wasOpen = !closed;
+        closed = true;
+        return wasOpen;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+}

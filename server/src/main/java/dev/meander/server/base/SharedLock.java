@@ -1,0 +1,54 @@
+package dev.meander.server.base;
+
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets query threads read what only the server's loop changes. A waiting writer keeps new readers out, and may take the
+ * lock again while it holds it.
+ */
+public final class SharedLock {
+    /** Some 30 µs. Most holders are done by then, which is sooner than it takes to sleep and be woken. */
+    private static final int SPINS = 1000;
+
+    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+
+    public void lockRead() {
+        if (lock.isWriteLocked()) {
+            spinWhile(lock::isWriteLocked);
+        }
+        lock.readLock().lock();
+    }
+
+    public void unlockRead() {
+        lock.readLock().unlock();
+    }
+
+    public void lockWrite() {
+        Lock write = lock.writeLock();
+        if (!write.tryLock()) {
+            spinWhile(() -> lock.getReadLockCount() > 0);
+            write.lock();
+        }
+    }
+
+    public void unlockWrite() {
+        lock.writeLock().unlock();
+    }
+
+    public void write(Runnable change) {
+        lockWrite();
+        try {
+            change.run();
+        } finally {
+            unlockWrite();
+        }
+    }
+
+    private static void spinWhile(BooleanSupplier held) {
+        for (int i = 0; i < SPINS && held.getAsBoolean(); i++) {
+            Thread.onSpinWait();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.meander.server.query;
+
+import dev.meander.server.base.Arrival;
+import dev.meander.server.base.SharedLock;
+import dev.meander.server.ground.GroundState;
+import dev.meander.server.range.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The locks of one read, from its start until it is closed, and the ranges that it would have to wait for. */
+final class HeldRanges implements AutoCloseable {
+    private final SharedLock layout;
+    private final Arrival arrival;
+    private final long nowNanos;
+    private final List<Replica> held = new ArrayList<>(4);
+    private final List<Replica> awaited = new ArrayList<>(0);
+    private boolean metColdRange;
+    private boolean metOldLease;
+
+    /** {@code nowNanos} must be after the arrival. */
+    HeldRanges(SharedLock layout, Arrival arrival, long nowNanos) {
+        this.layout = layout;
+        this.arrival = arrival;
+        this.nowNanos = nowNanos;
+        layout.lockRead();
+    }
+
+    /** False if waiting a moment would not help. */
+    boolean isLeased(Replica replica) {
+        return replica.mayAnswer(nowNanos);
+    }
+
+    /** The state of a leased ground replica, which then stays as it is. Null if it has to be waited for. */
+    @Nullable
+    GroundState hold(Replica replica) {
+        GroundState state = (GroundState) replica.state();
+        if (held.contains(replica)) {
+            return state;
+        }
+        if (!arrival.isCoveredBy(replica.leaseEndNanos(), replica.leaseNanos())) {
+            metOldLease = true;
+            awaited.add(replica);
+            return null;
+        }
+        if (!state.resident()) {
+            // One load at a time: a search may meet more cold ranges than memory can hold.
+            if (!metColdRange) {
+                awaited.add(replica);
+            }
+            metColdRange = true;
+            return null;
+        }
+        state.rowLock().lockRead();
+        held.add(replica);
+        return state;
+    }
+
+    boolean hasCallerClock() {
+        return arrival.callerClock() != null;
+    }
+
+    List<Replica> held() {
+        return held;
+    }
+
+    /** Those that need a newer lease, or their rows. */
+    List<Replica> awaited() {
+        return awaited;
+    }
+
+    boolean metColdRange() {
+        return metColdRange;
+    }
+
+    boolean metOldLease() {
+        return metOldLease;
+    }
+
+    /** Whether what it holds counts as one instant. {@code laterNanos} must be after the last {@link #hold}. */
+    boolean isOneInstant(long laterNanos) {
+        for (int i = 0; held.size() > 1 && i < held.size(); i++) {
+            if (!held.get(i).mayAnswer(laterNanos)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** See {@code QueryReply.good_for_nanos}. */
+    long goodForNanos() {
+        long least = held.size() > 1 ? Long.MAX_VALUE : 0;
+        for (int i = 0; held.size() > 1 && i < held.size(); i++) {
+            Replica replica = held.get(i);
+            least = Math.min(least, arrival.marginNanos(replica.leaseEndNanos(), replica.leaseNanos()));
+        }
+        return least;
+    }
+
+    @Override
+    public void close() {
+        for (int i = 0; i < held.size(); i++) {
+            ((GroundState) held.get(i).state()).rowLock().unlockRead();
+        }
+        layout.unlockRead();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.meander.server.query;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Loop;
+import dev.meander.server.base.Arrival;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.Strain;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+
+/** The loop's side of reading: it makes each thread's {@link QueryService}, and does for reads what only it may do. */
+public final class Queries {
+    private final Services services;
+    private final Replicas replicas;
+    private final List<ReadLog> logs = new ArrayList<>();
+
+    /** What to run when any range has been loaded or any lease renewed. */
+    private final Set<Runnable> sleepers = new LinkedHashSet<>();
+
+    /** The share of a range's reads to serve, for those where it is below 1; see {@link Strain#crowdShare}. */
+    private volatile Map<Long, Double> shares = Map.of();
+
+    public Queries(Services services, Replicas replicas) {
+        this.services = services;
+        this.replicas = replicas;
+        replicas.onLoaded(this::wakeAll);
+    }
+
+    /**
+     * Makes the service of one thread, which may be the loop itself.
+     *
+     * @param otherWork the share of that thread's time, 0 to 1, that reads cannot have
+     */
+    public QueryService serviceOn(Loop thread, DoubleSupplier otherWork) {
+        ReadLog log = new ReadLog();
+        logs.add(log);
+        ReadQueue queue = new ReadQueue(
+                thread,
+                services.counters(),
+                otherWork,
+                range -> shares.isEmpty() || thread.random().nextDouble() < shares.getOrDefault(range, 1.0));
+        Runnable wake = () -> thread.execute(queue::unpark);
+        return new QueryService(
+                services,
+                replicas,
+                queue,
+                log,
+                (ranges, arrival) -> services.loop().execute(() -> prepare(ranges, arrival, wake)));
+    }
+
+    public void tick() {
+        logs.forEach(ReadLog::collect);
+        double share = replicas.strain.crowdShare();
+        shares = share >= 1
+                ? Map.of()
+                : replicas.overlapping(Span.GROUND).stream()
+                        .filter(replicas.strain::isCrowded)
+                        .collect(Collectors.toUnmodifiableMap(Replica::id, _ -> share));
+    }
+
+    private void prepare(List<Replica> ranges, Arrival arrival, Runnable wake) {
+        long now = services.loop().nanos();
+        boolean ready = true;
+        for (Replica replica : ranges) {
+            ready &= replica.use(now) && replica.covers(arrival, this::wakeAll);
+        }
+        if (ready) {
+            wake.run();
+        } else {
+            sleepers.add(wake);
+        }
+    }
+
+    private void wakeAll() {
+        sleepers.forEach(Runnable::run);
+        sleepers.clear();
+    }
+}

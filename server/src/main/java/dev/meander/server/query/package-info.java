@@ -1,0 +1,23 @@
+/**
+ * Answers searches and fetches, on the server's loop and on <em>query threads</em> beside it. A query thread owns some of
+ * the clients' read links, from socket to reply, and reads the same rows that the loop writes.
+ *
+ * <p><b>Locks.</b> A read holds two kinds, both shared, until its rows are copied:
+ *
+ * <ol>
+ *   <li>The server's {@link dev.meander.server.base.SharedLock layout lock}. The loop takes it alone to add or remove a
+ *       replica, to change a descriptor, and to load or evict rows. So a read sees all of a split or a merge, or none.
+ *   <li>The row lock of each range that it reads. The loop takes that alone to apply an entry.
+ * </ol>
+ *
+ * The loop is the only writer. It waits for a row lock only while it holds no other lock, or holds the layout lock and so
+ * has no reader to wait for. Reads therefore take row locks in any order, without deadlock.
+ *
+ * <p><b>One instant.</b> No range that a read holds can change, so all its rows were there together when it took the last
+ * lock. A lease may have ended since it took the first, and an item may then have left the last range for the first unseen.
+ * So a read of several ranges checks all their leases again at its end, and starts over if one has gone.
+ *
+ * <p>Everything else goes by message. A read asks the loop to load a range or to renew a lease, and the loop
+ * collects each thread's {@link dev.meander.server.query.ReadLog} at its tick.
+ */
+package dev.meander.server.query;
