@@ -156,6 +156,11 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
     }
 
     @Override
+    final boolean isOpen(Batch batch) {
+        return batch.wants.stream().anyMatch(want -> !want.settled);
+    }
+
+    @Override
     final boolean isBulk() {
         return bulk;
     }

@@ -1,6 +1,5 @@
 package dev.meander.client;
 
-import dev.meander.client.routing.Budget;
 import dev.meander.client.routing.Peer;
 import dev.meander.client.routing.Peers;
 import dev.meander.client.routing.Replicas.Routed;
@@ -10,6 +9,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class GroundRead<W extends Routed> extends Operation {
     private static final long NEVER = Long.MAX_VALUE;
-    /** Past this silence, asking another replica is no longer a hedge, and needs no budget. */
-    private static final long FAILOVER_SILENCE_NANOS = 200_000_000;
-
-    private static final long MAX_SLEEP_NANOS = 1_000_000_000;
+    private static final long MAX_REVIEW_NANOS = 100_000_000;
     private static final long EXCLUSION_NANOS = 200_000_000;
-    private static final long BULK_HEDGE_NANOS = 25_000_000;
-    /** For how many hedge delays a read may wait at a server that is answering others. */
-    private static final int QUEUED_DELAYS = 4;
+    /** A later page waits behind other reads, and nobody waits for it by the millisecond. */
+    private static final long PAGE_SILENCE_NANOS = 25_000_000;
+    /** A read that later ones have passed is held up by something of its own, such as cold ground, after so many silences. */
+    private static final int OVERTAKEN_SILENCES = 4;
 
     /** One request in flight. */
     final class Ask {
@@ -35,15 +33,15 @@ abstract class GroundRead<W extends Routed> extends Operation {
         /** Its work is open again for others, though its reply is still welcome. */
         boolean overdue;
 
-        private final Budget hedges;
+        private final boolean small;
+        private long call;
         private long reviewNanos;
-        private boolean timed;
 
-        private Ask(Peer peer, List<W> work, long sentNanos, Budget hedges) {
+        private Ask(Peer peer, List<W> work, long sentNanos, boolean small) {
             this.peer = peer;
             this.work = work;
             this.sentNanos = sentNanos;
-            this.hedges = hedges;
+            this.small = small;
         }
     }
 
@@ -58,7 +56,8 @@ abstract class GroundRead<W extends Routed> extends Operation {
     /** It may try the replicas of a range that is out, for this round. */
     private boolean scouting;
 
-    private double lot = -1;
+    private boolean admitted;
+    private boolean hedged;
     private String lastRefusal = "";
     private @Nullable Route lastRoute;
 
@@ -72,6 +71,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
 
     /** Takes any reply but a failure. */
     abstract void received(Ask ask, Message reply);
+
+    /** Whether any of this work is still to be done. */
+    abstract boolean isOpen(W work);
 
     /** Whether so much has been done that an overloaded server is worth waiting for. */
     abstract boolean isBulk();
@@ -106,7 +108,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
             giveUp(asks.isEmpty() ? lastRoute : asks.get(0).work.get(0).route());
             return;
         }
-        long wake = Math.min(readmitNanos, now + Math.min(nanosLeft(), MAX_SLEEP_NANOS));
+        long wake = Math.min(readmitNanos, now + Math.min(nanosLeft(), MAX_REVIEW_NANOS));
         for (int i = 0; i < asks.size(); i++) {
             wake = Math.min(wake, asks.get(i).reviewNanos);
         }
@@ -120,8 +122,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
         for (int i = 0; i < asks.size(); i++) {
             // When all fall silent together, as in a pause of this process, going from one to the next triples the
             // load.
-            if (asks.get(i).overdue
-                    && (asks.get(i).peer == peer || peer.silenceNanos(cluster.loop.nanos()) > FAILOVER_SILENCE_NANOS)) {
+            if (asks.get(i).overdue && (asks.get(i).peer == peer || peer.isStalled(cluster.loop.nanos()))) {
                 return false;
             }
         }
@@ -140,44 +141,39 @@ abstract class GroundRead<W extends Routed> extends Operation {
                 return;
             }
         }
-        Budget hedges = small ? cluster.hedges : cluster.pageHedges;
         boolean hedge = false;
         for (int i = 0; i < asks.size(); i++) {
             hedge |= asks.get(i).overdue;
         }
-        if (!hedge) {
-            hedges.earn();
-            cluster.overloadRetries.earn();
-        }
+        hedged |= hedge;
         trace.asked(peer, hedge);
-        Ask ask = new Ask(peer, work, cluster.loop.nanos(), hedges);
-        long delay = cluster.hedgeDelay.nanos();
+        Ask ask = new Ask(peer, work, cluster.loop.nanos(), small);
         cluster.keepAlive.reading(route, peer, ask.sentNanos);
-        ask.timed = small;
-        ask.reviewNanos = ask.sentNanos + (small ? delay : Math.max(BULK_HEDGE_NANOS, 4 * delay));
+        ask.reviewNanos = ask.sentNanos + allowedSilenceNanos(ask);
         asks.add(ask);
         // A server that is talking has not lost the request, and asking again would only add to its queue.
         cluster.peers.read(peer, request, options.timeout().toNanos(), small, reply -> replied(ask, reply));
+        ask.call = request.getCall();
     }
 
-    /** Fails the read if some of this work is throttled. A long answer that has begun never is. */
+    /**
+     * Fails the read if its ranges are throttled. Only the first such range decides, or a wide read would never pass.
+     * Once it has passed, its further rounds pass too.
+     */
     final boolean isAdmitted(List<W> work) {
-        if (!cluster.throttle.isActive() || isBulk()) {
-            return true;
-        }
-        if (lot < 0) {
-            lot = cluster.loop.random().nextDouble();
-        }
-        for (W part : work) {
-            if (!cluster.throttle.admits(part.route(), lot)) {
-                fail(MeanderException.onLoop(
-                        ErrorCode.OVERLOADED,
-                        "the servers of range " + part.route().range().getId() + " keep refusing reads"));
-                return false;
+        for (int i = 0; !admitted && cluster.throttle.isActive() && !isBulk() && i < work.size(); i++) {
+            Route route = work.get(i).route();
+            if (cluster.throttle.limits(route)) {
+                admitted = cluster.throttle.mayRetry(route);
+                if (!admitted) {
+                    fail(MeanderException.onLoop(
+                            ErrorCode.OVERLOADED,
+                            "the servers of range " + route.range().getId() + " keep refusing reads"));
+                    return false;
+                }
             }
         }
-        // Once it has passed, its retries and further rounds pass too.
-        lot = 0;
+        admitted = true;
         return true;
     }
 
@@ -213,39 +209,53 @@ abstract class GroundRead<W extends Routed> extends Operation {
         return asks.stream().anyMatch(ask -> ask.overdue && !ask.peer.isDown(now));
     }
 
+    private long allowedSilenceNanos(Ask ask) {
+        long slow = cluster.peers.slowNanos();
+        return ask.small ? slow : Math.max(PAGE_SILENCE_NANOS, 2 * slow);
+    }
+
+    /** Makes the ask overdue, so that another replica is asked too, if its server has fallen silent on it. */
     private void review(Ask ask, long now) {
         if (now < ask.reviewNanos) {
             return;
         }
+        Peer peer = ask.peer;
+        cluster.peers.listen(peer, now);
         long age = now - ask.sentNanos;
-        if (ask.timed) {
-            ask.timed = false;
-            cluster.hedgeDelay.observe(true);
-        }
-        // A server that is answering has only a queue, as all have after a pause of this process. Hedging that would
-        // use up the budget and lengthen the other queues.
-        long delay = cluster.hedgeDelay.nanos();
-        if (!ask.overdue && age < QUEUED_DELAYS * delay && ask.peer.silenceNanos(now) < delay / 2) {
-            ask.reviewNanos = now + delay / 2;
-            return;
-        }
+        long allowed = allowedSilenceNanos(ask);
+        long silence = Math.min(age, peer.silenceNanos(now));
+        boolean silent = silence >= allowed
+                || (ask.small && age >= OVERTAKEN_SILENCES * allowed && Peers.hasOvertaken(peer, ask.sentNanos));
         ask.overdue = ask.overdue
-                || ask.peer.isDown(now)
-                || ask.peer.silenceNanos(now) > FAILOVER_SILENCE_NANOS
-                || (options.hedging()
-                        && cluster.replicas.hasQuicker(ask.work.get(0).route(), ask.peer, age)
-                        && ask.hedges.spend());
-        if (age > FAILOVER_SILENCE_NANOS) {
-            cluster.peers.watch(ask.peer);
+                || peer.isStalled(now)
+                || (silent
+                        && options.hedging()
+                        && cluster.replicas.hasQuicker(ask.work.get(0).route(), peer, age)
+                        && cluster.hedges.spend());
+        cluster.peers.watch(peer);
+        // The longer it has waited, the less a moment matters, and a queue of thousands must not be reviewed
+        // constantly.
+        ask.reviewNanos = now + Math.min(MAX_REVIEW_NANOS, ask.overdue ? NEVER : Math.max(age / 2, allowed - silence));
+    }
+
+    /** Forgets these asks, and tells their servers to spare the work. */
+    final void cancel(Predicate<Ask> needless) {
+        for (int i = asks.size() - 1; i >= 0; i--) {
+            if (needless.test(asks.get(i))) {
+                Ask ask = asks.remove(i);
+                cluster.peers.cancel(ask.peer, ask.call);
+            }
         }
-        ask.reviewNanos = now + (ask.overdue ? FAILOVER_SILENCE_NANOS : Math.min(age, FAILOVER_SILENCE_NANOS / 2));
     }
 
     private void replied(Ask ask, Message reply) {
-        if (ask.timed && !reply.hasFailure()) {
-            cluster.hedgeDelay.observe(cluster.loop.nanos() > ask.reviewNanos);
+        if (ask.small && Peers.isSmallAnswer(reply)) {
+            cluster.hedgeDelay.observe(cluster.loop.nanos() - ask.sentNanos > cluster.hedgeDelay.nanos());
         }
         if (hasEnded() || !asks.remove(ask)) {
+            if (hedged && !Peers.isLost(reply)) {
+                cluster.hedges.wasted(reply.getSerializedSize());
+            }
             return;
         }
         if (reply.hasFailure()) {
@@ -255,7 +265,11 @@ abstract class GroundRead<W extends Routed> extends Operation {
             if (cluster.throttle.isActive()) {
                 ask.work.forEach(part -> cluster.throttle.served(part.route()));
             }
+            cluster.hedges.used(reply.getSerializedSize());
             received(ask, reply);
+        }
+        if (hedged) {
+            cancel(other -> other.work.stream().noneMatch(this::isOpen));
         }
         resume();
     }
@@ -271,8 +285,12 @@ abstract class GroundRead<W extends Routed> extends Operation {
             case OVERLOADED -> {
                 exclude(ask.peer);
                 boolean covered = ask.overdue || awaitsLiveServer() || isBulk();
-                if (!covered && (overloaded || !cluster.overloadRetries.spend())) {
+                if (!covered) {
                     ask.work.forEach(part -> cluster.throttle.refused(part.route()));
+                }
+                if (!covered
+                        && (overloaded
+                                || !cluster.throttle.mayRetry(ask.work.get(0).route()))) {
                     fail(MeanderException.of(failure));
                 }
                 overloaded = true;

@@ -272,7 +272,7 @@ class Query extends GroundRead<Piece> {
             return false;
         }
         if (verdict != NoteWindow.Verdict.MERGE) {
-            asks.clear();
+            cancel(other -> true);
         }
         List<Chunk> chunks = new ArrayList<>();
         long bytes = 0;
@@ -336,6 +336,11 @@ class Query extends GroundRead<Piece> {
             }
         }
         return false;
+    }
+
+    @Override
+    final boolean isOpen(Piece piece) {
+        return piece.spans().stream().anyMatch(ground::overlaps);
     }
 
     @Override

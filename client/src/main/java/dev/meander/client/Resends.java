@@ -1,6 +1,7 @@
 package dev.meander.client;
 
 import dev.meander.client.routing.Peer;
+import dev.meander.client.routing.RetryBudget;
 import dev.meander.protocol.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -8,21 +9,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the writes that a server has turned away and that must be sent again. Each write that the server saves lets two
- * go, so resends never cost it much more than its useful work. While it saves none, a few go ever more rarely.
+ * Holds the writes that a server has turned away and that must be sent again, and lets them go as its {@link
+ * RetryBudget} allows. While it saves none, they also back off.
  */
 final class Resends {
-    private static final int PER_SAVED = 2;
-    private static final int SCOUTS = 8;
     private static final long MIN_GAP_NANOS = 25_000_000;
     private static final long MAX_GAP_NANOS = 400_000_000;
     private static final long FORGET_NANOS = 1_000_000_000;
 
-    private static final class Line {
+    private final class Line {
         final WriteQueue queue = new WriteQueue();
-        int earned;
+        final RetryBudget budget = new RetryBudget(loop);
         long gapNanos = MIN_GAP_NANOS;
-        long scoutNanos;
+        long dueNanos = loop.nanos();
     }
 
     private final Loop loop;
@@ -33,13 +32,7 @@ final class Resends {
     }
 
     void add(Peer refuser, PendingWrite pending) {
-        Line line = lines.get(refuser);
-        if (line == null) {
-            line = new Line();
-            line.scoutNanos = loop.nanos();
-            lines.put(refuser, line);
-        }
-        line.queue.add(pending);
+        lines.computeIfAbsent(refuser, peer -> new Line()).queue.add(pending);
         pending.waitedFor = refuser;
     }
 
@@ -53,27 +46,25 @@ final class Resends {
         }
     }
 
-    private static void credit(@Nullable Line line) {
+    private void credit(@Nullable Line line) {
         if (line != null) {
-            line.earned += PER_SAVED;
+            line.budget.succeeded();
+            line.dueNanos = Math.min(line.dueNanos, loop.nanos());
             line.gapNanos = MIN_GAP_NANOS;
         }
     }
 
     /** Hands over those whose turn has come, and those that have run out of time. */
     void release(long nowNanos, Consumer<PendingWrite> to) {
-        lines.values().removeIf(line -> line.queue.isEmpty() && nowNanos - line.scoutNanos > FORGET_NANOS);
+        lines.values().removeIf(line -> line.queue.isEmpty() && nowNanos - line.dueNanos > FORGET_NANOS);
         for (Line line : lines.values()) {
             line.queue.takeLate(nowNanos, to);
-            int allowed = line.earned;
-            line.earned = 0;
-            if (nowNanos >= line.scoutNanos && !line.queue.isEmpty()) {
-                allowed += SCOUTS;
+            if (nowNanos >= line.dueNanos && !line.queue.isEmpty()) {
                 line.gapNanos = Math.min(MAX_GAP_NANOS, 2 * line.gapNanos);
-                line.scoutNanos = nowNanos + line.gapNanos - loop.random().nextLong(line.gapNanos / 4);
-            }
-            for (; allowed > 0 && !line.queue.isEmpty(); allowed--) {
-                to.accept(line.queue.remove());
+                line.dueNanos = nowNanos + line.gapNanos - loop.random().nextLong(line.gapNanos / 4);
+                while (!line.queue.isEmpty() && line.budget.spend()) {
+                    to.accept(line.queue.remove());
+                }
             }
         }
     }

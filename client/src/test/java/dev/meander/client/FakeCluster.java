@@ -46,6 +46,8 @@ final class FakeCluster implements Network {
 
     /** What making a request costs the client's thread. */
     long sendNanos;
+    /** What every link says of a reply that is partly in. */
+    long quietNanos = Long.MAX_VALUE;
 
     boolean publishing = true;
     int retentionMs = 30_000;
@@ -181,6 +183,11 @@ final class FakeCluster implements Network {
                     }
                 });
             });
+        }
+
+        @Override
+        public long quietNanos() {
+            return quietNanos;
         }
 
         @Override

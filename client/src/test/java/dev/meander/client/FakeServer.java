@@ -72,7 +72,7 @@ final class FakeServer {
 
     Message handle(Message request) {
         received.add(request);
-        if (frozen) {
+        if (frozen || request.hasCancel()) {
             return null;
         }
         Scripted scripted = scripts.peek();

@@ -1,16 +1,20 @@
 package dev.meander.client;
 
 import static dev.meander.client.VirtualLoop.MS;
+import static dev.meander.wire.Message.BodyCase.CANCEL;
 import static dev.meander.wire.Message.BodyCase.MAP;
 import static dev.meander.wire.Message.BodyCase.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -165,6 +169,61 @@ class RoutingTest {
         load(client, 20_000);
 
         assertThat(cluster.received(QUERY).size() - before).isLessThan(21_200);
+    }
+
+    @Test
+    void theLoserOfAHedgeIsCancelled() {
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        FakeServer victim = cluster.server(2);
+        int before = victim.received(QUERY).size();
+        victim.frozen = true;
+
+        load(client, 1000);
+
+        List<Message> stuck = victim.received(QUERY).stream().skip(before).toList();
+        assertThat(victim.received(CANCEL))
+                .isNotEmpty()
+                .extracting(Message::getCancel)
+                .containsExactlyInAnyOrderElementsOf(
+                        stuck.stream().map(Message::getCall).toList());
+    }
+
+    @Test
+    void aReplyThatIsStillComingIsNoSilence() {
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        for (boolean coming : new boolean[] {true, false}) {
+            cluster.quietNanos = coming ? 0 : Long.MAX_VALUE;
+            List.of(1, 2, 3).forEach(id -> cluster.server(id).replyDelayNanos = 40 * MS);
+
+            assertThat(cluster.loop.await(client.search(HERE)).explain().hedges() == 0)
+                    .isEqualTo(coming);
+        }
+    }
+
+    @Test
+    void hedgesAddAtMostThreePercentToTheBytesThoughServersKeepStalling() {
+        for (int i = 0; i < 100; i++) {
+            cluster.store.put(FakeStore.name("a", "id" + i), 10, 10, ByteString.copyFrom(new byte[200]));
+        }
+        AsyncClient client = cluster.client();
+        load(client, 3000);
+        int before = cluster.received(QUERY).size();
+        Random random = new Random(1);
+        int hedges = 0;
+
+        for (int i = 0; i < 5000; i++) {
+            FakeServer stalled = cluster.server(1 + random.nextInt(3));
+            stalled.delayNanos = i % 4 == 0 ? 150 * MS : 0;
+            hedges += cluster.loop.await(client.search(HERE)).explain().hedges();
+            stalled.delayNanos = 0;
+            cluster.loop.runFor(200 * MS);
+        }
+
+        // These servers ignore a cancellation, and every answer has the same size.
+        assertThat(hedges).isPositive();
+        assertThat(cluster.received(QUERY).size() - before).isLessThanOrEqualTo(5150);
     }
 
     @Test

@@ -62,6 +62,10 @@ final class FrameReader {
         return whole;
     }
 
+    boolean isInsideFrame() {
+        return headerBytes > 0;
+    }
+
     /** The message's bytes fields share the payload, so keeping one of them keeps all of it. */
     static Message parse(byte[] payload) throws BadFrameException {
         CodedInputStream in = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();

@@ -56,6 +56,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private final RemoteClock remoteClock = new RemoteClock();
     private final FrameReader reader = new FrameReader();
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
+    private long readNanos;
     private State state = State.GREETING;
     private Access access = Access.READ;
     private @Nullable Channel channel;
@@ -113,6 +114,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     @Override
     public RemoteClock remoteClock() {
         return remoteClock;
+    }
+
+    @Override
+    public long quietNanos() {
+        return state == State.OPEN && reader.isInsideFrame() ? System.nanoTime() - readNanos : Long.MAX_VALUE;
     }
 
     @Override
@@ -187,6 +193,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             bytes.release();
             Sockets.close(context.channel());
         } else {
+            readNanos = System.nanoTime();
             unread.add(bytes);
             readFrames();
         }

@@ -118,6 +118,12 @@ public final class Calls {
         return connection(address).offer(message);
     }
 
+    /** See {@link Link#quietNanos}. */
+    public long quietNanos(String address) {
+        Connection connection = connections.get(address);
+        return connection == null ? Long.MAX_VALUE : connection.link.quietNanos();
+    }
+
     /** Closes the link, if there is one; its calls fail. */
     public void disconnect(String address) {
         Connection connection = connections.get(address);

@@ -21,6 +21,11 @@ public interface Link {
     /** False while too much waits to be sent. A link that was accepted reads nothing more meanwhile. */
     boolean writable();
 
+    /** How long ago the last bytes came of a message that is not whole yet, or the greatest long if there is none. */
+    default long quietNanos() {
+        return Long.MAX_VALUE;
+    }
+
     Access access();
 
     /** The other end's clock, as the requests on this link have shown it. */

@@ -28,13 +28,7 @@ public final class Cluster {
     public final Outages outages;
     public final Throttle throttle;
     public final HedgeDelay hedgeDelay;
-    /** The burst covers the reads that are already on their way when a server freezes. */
-    public final Budget hedges = new Budget(0.05, 200);
-
-    /** Apart, since a page costs as much as a hundred small answers and is more often late. */
-    public final Budget pageHedges = new Budget(0.05, 32);
-
-    public final Budget overloadRetries = new Budget(0.1, 20);
+    public final HedgeBudget hedges = new HedgeBudget();
 
     public Cluster(Loop loop, Network network, List<String> seeds) {
         this.loop = loop;

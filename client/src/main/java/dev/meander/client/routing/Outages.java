@@ -16,14 +16,10 @@ public final class Outages {
     private static final long FORGET_NANOS = 2_000_000_000L;
     private static final int MAX_OUTAGES = 256;
 
-    private static final long TRY_GAP_NANOS = 10_000_000;
-    private static final int TRY_BURST = 10;
-
-    private static final class Outage {
+    private final class Outage {
+        final RetryBudget rounds = new RetryBudget(loop);
         long sinceNanos;
         long lastNanos;
-        /** When the rounds allowed so far will have been earned. */
-        long triedUntilNanos;
     }
 
     private final Map<Span, Outage> outages = new LinkedHashMap<>();
@@ -57,15 +53,7 @@ public final class Outages {
      */
     public boolean mayTry(Span span) {
         Outage outage = outages.get(span);
-        if (outage == null) {
-            return true;
-        }
-        long now = loop.nanos();
-        if (outage.triedUntilNanos > now + TRY_BURST * TRY_GAP_NANOS) {
-            return false;
-        }
-        outage.triedUntilNanos = Math.max(now, outage.triedUntilNanos) + TRY_GAP_NANOS;
-        return true;
+        return outage == null || outage.rounds.spend();
     }
 
     public void served(Span span) {

@@ -1,5 +1,7 @@
 package dev.meander.client.routing;
 
+import static dev.meander.client.routing.FailureDetector.NEVER;
+
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Members;
@@ -13,12 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What this client has seen of one server. Times are the loop's nanoseconds. */
 public final class Peer {
-    private static final long NEVER = Long.MIN_VALUE / 2;
-    /** A server that owes a quick reply and says nothing for this long is taken to be dead or frozen. */
-    static final long DOWN_NANOS = 500_000_000;
-    /** Well under the 5 s from which writes to a lost range must be refused rather than left in doubt. */
-    private static final long FRESH_NANOS = 1_500_000_000;
-
     private static final double FADE_NANOS = 20_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
@@ -26,10 +22,9 @@ public final class Peer {
     /** The same server as seen through each relay that has been tried. */
     final Map<Peer, Peer> detours = new LinkedHashMap<>(0);
 
+    final FailureDetector detector;
+
     Server server;
-    long heardNanos = NEVER;
-    long pingedNanos = NEVER;
-    boolean pinging;
 
     /** Null until it has answered a read or a ping, and for a server whose clock would stop together with this one. */
     @Nullable
@@ -45,16 +40,9 @@ public final class Peer {
 
     long keptUntilNanos;
 
-    /** Its last call failed in transit, and nothing has been heard since. */
-    boolean failed;
-
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;
 
-    /** Reads and pings in flight: the calls that a healthy server answers at once. */
-    private int owed;
-
-    private long owedSinceNanos;
     private long latencyNanos;
     private long observedNanos = NEVER;
     private int load;
@@ -66,7 +54,7 @@ public final class Peer {
     private Peer(Server server, @Nullable Peer relay) {
         this.server = server;
         this.relay = relay;
-        this.failed = relay != null;
+        this.detector = new FailureDetector(relay != null);
     }
 
     /** A detour is down until it has answered. */
@@ -92,17 +80,22 @@ public final class Peer {
     }
 
     public boolean isDown(long now) {
-        return failed || silenceNanos(now) > DOWN_NANOS;
+        return detector.isDown(now);
+    }
+
+    /** Whether it has been silent for so long that its reads should go elsewhere, whatever that costs. */
+    public boolean isStalled(long now) {
+        return isDown(now) || silenceNanos(now) > FailureDetector.STALLED_NANOS;
     }
 
     /** Whether it has just shown that it is alive. */
     public boolean isFresh(long now) {
-        return !isDown(now) && now - heardNanos < FRESH_NANOS;
+        return detector.isFresh(now);
     }
 
     /** For how long it has owed a reply and sent nothing at all. */
     public long silenceNanos(long now) {
-        return owed == 0 ? 0 : now - Math.max(owedSinceNanos, heardNanos);
+        return detector.silenceNanos(now);
     }
 
     /** How busy it says that it is, 0 to 100. */
@@ -119,7 +112,7 @@ public final class Peer {
     double cost(long now) {
         double weight = FADE_NANOS / (FADE_NANOS + now - observedNanos);
         double nanos = Math.max(weight * latencyNanos, (double) silenceNanos(now));
-        return (nanos + 500_000) * (1 + owed / 8.0) * (1 + weight * load / 50);
+        return (nanos + 500_000) * (1 + detector.owed() / 8.0) * (1 + weight * load / 50);
     }
 
     /** Takes in the reading that the server's reply carries. A restart gives it a new clock. */
@@ -146,16 +139,6 @@ public final class Peer {
     /** The age of the latest reading of its clock, or 0 if there is none. */
     public long clockAgeNanos(long now) {
         return clock == null ? 0 : now - clock.observedNanos();
-    }
-
-    void owe(long now) {
-        if (owed++ == 0) {
-            owedSinceNanos = now;
-        }
-    }
-
-    void settle() {
-        owed--;
     }
 
     /** A slow server's figure falls gently, so that one that stalls now and then stays out of use. */

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Calls to servers, and what their replies teach: who is healthy, and the version clock. */
 public final class Peers {
     private static final long PING_TIMEOUT_NANOS = 3_000_000_000L;
-    private static final long MIN_PROBE_GAP_NANOS = 5_000_000;
-    private static final long DOWN_PROBE_GAP_NANOS = 100_000_000;
-    private static final long WATCH_NANOS = 250_000_000;
+    /** An answer up to this size takes about as long as any other. */
+    private static final int SMALL_REPLY_BYTES = 64 << 10;
+
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
     public final Stamps stamps;
@@ -48,7 +48,7 @@ public final class Peers {
     /** For a call that a healthy server answers at once. If {@code timed}, its delay says how fast the server is. */
     public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
         long sent = loop.nanos();
-        peer.owe(sent);
+        peer.detector.owe(sent);
         peer.stampedNanos = sent;
         request.setNanos(sent).setMachine(loop.machine());
         if (timed && !request.hasPing() && peer.gathered++ == 0) {
@@ -56,16 +56,42 @@ public final class Peers {
         }
         send(peer, request, timeoutNanos, reply -> {
             long now = loop.nanos();
-            peer.settle();
+            peer.detector.settle();
             if (!isLost(reply) && peer.relay == null) {
                 peer.observeClock(reply, now);
             }
             heard(peer, reply, now);
-            if (timed && !reply.hasFailure()) {
+            if (reply.hasQueryReply() || reply.hasFetchReply()) {
+                peer.detector.answeredRead(sent);
+            }
+            if (timed && isSmallAnswer(reply)) {
                 peer.observe(now - sent, slowNanos(), now);
             }
             onReply.accept(reply);
         });
+    }
+
+    /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */
+    public void cancel(Peer peer, long call) {
+        calls.send(peer.server.getAddress(), Message.newBuilder().setCancel(call));
+    }
+
+    /** Whether the reply's delay says how fast its server is. */
+    public static boolean isSmallAnswer(Message reply) {
+        return !reply.hasFailure() && reply.getSerializedSize() <= SMALL_REPLY_BYTES;
+    }
+
+    /** Counts as heard the bytes of a large reply that is still coming. To be called before a silence is acted on. */
+    public void listen(Peer peer, long now) {
+        long quiet = calls.quietNanos(peer.server.getAddress());
+        if (peer.relay == null && quiet < peer.silenceNanos(now)) {
+            peer.detector.heard(now - quiet);
+        }
+    }
+
+    /** Whether the server has answered a read that was sent after this time. */
+    public static boolean hasOvertaken(Peer peer, long sentNanos) {
+        return peer.detector.hasOvertaken(sentNanos);
     }
 
     /** Whether the request or its reply was lost on the way, so that the failure is not the server's word. */
@@ -84,11 +110,8 @@ public final class Peers {
     /** Pings the server, unless a ping is under way or one was sent just now. */
     public void probe(Peer peer) {
         long now = loop.nanos();
-        long gap = peer.failed ? DOWN_PROBE_GAP_NANOS : Math.max(MIN_PROBE_GAP_NANOS, 2 * peer.expectedNanos(now));
-        if (!peer.pinging && now - peer.pingedNanos >= Math.min(gap, WATCH_NANOS)) {
-            peer.pinging = true;
-            peer.pingedNanos = now;
-            ping(peer, reply -> peer.pinging = false);
+        if (peer.detector.startsPing(peer.expectedNanos(now), now)) {
+            ping(peer, reply -> peer.detector.pingEnded());
         }
     }
 
@@ -102,13 +125,13 @@ public final class Peers {
 
     /** Called while a slow call is in flight, to tell a server that is at work from one that has frozen. */
     public void watch(Peer peer) {
-        if (loop.nanos() - peer.heardNanos > WATCH_NANOS) {
+        if (loop.nanos() - peer.detector.heardNanos() > FailureDetector.STALLED_NANOS) {
             probe(peer);
         }
     }
 
-    /** The expected delay past which a server is kept out of use. */
-    long slowNanos() {
+    /** The silence, or the usual delay, past which a server is kept out of use and its reads are hedged. */
+    public long slowNanos() {
         return Math.max(MIN_SLOW_NANOS, 2 * hedgeDelay.nanos());
     }
 
@@ -142,13 +165,10 @@ public final class Peers {
 
     private void heard(Peer peer, Message reply, long now) {
         if (isLost(reply)) {
-            // One call that ran out of time says little against a server that is answering others.
-            peer.failed |=
-                    reply.getFailure().getCode() == Failure.Code.NOT_SENT || now - peer.heardNanos > Peer.DOWN_NANOS;
+            peer.detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
             return;
         }
-        peer.failed = false;
-        peer.heardNanos = now;
+        peer.detector.heard(now);
         lastHeard = peer.relay == null ? peer : lastHeard;
         if (reply.getClock() != 0) {
             stamps.heard(reply.getClock(), now);

@@ -56,7 +56,7 @@ public final class Replicas {
         List<List<Peer>> holders = new ArrayList<>(work.size());
         Map<Peer, int[]> counts = new LinkedHashMap<>();
         for (T part : work) {
-            List<Peer> candidates = candidates(part.route().range(), usable, now);
+            List<Peer> candidates = candidates(part.route().range(), usable, preferred, now);
             holders.add(candidates);
             candidates.forEach(peer -> counts.computeIfAbsent(peer, key -> new int[1])[0]++);
             if (candidates.isEmpty()) {
@@ -86,7 +86,7 @@ public final class Replicas {
             Route route, List<? extends Routed> around, Predicate<Peer> usable, List<Peer> preferred) {
         long now = loop.nanos();
         Choice choice = new Choice(preferred, now);
-        for (Peer peer : candidates(route.range(), usable, now)) {
+        for (Peer peer : candidates(route.range(), usable, preferred, now)) {
             int held = 1;
             for (Routed other : around) {
                 held += isReader(other.route().range(), peer) ? 1 : 0;
@@ -118,7 +118,7 @@ public final class Replicas {
     }
 
     /** The usable replicas of the best rank that has any. */
-    private List<Peer> candidates(RangeDescriptor range, Predicate<Peer> usable, long now) {
+    private List<Peer> candidates(RangeDescriptor range, Predicate<Peer> usable, List<Peer> preferred, long now) {
         Members members = range.getMembers();
         List<Peer> best = new ArrayList<>(3);
         Rank bestRank = Rank.OTHER;
@@ -131,6 +131,11 @@ public final class Replicas {
             boolean down = peer.isDown(now);
             boolean slow = peer.expectedNanos(now) > peers.slowNanos();
             if (down || slow) {
+                peers.listen(peer, now);
+                down = peer.isDown(now);
+                // A server that a read is already using is given up only for its silence, not for its usual delay.
+                slow = (preferred.contains(peer) ? peer.silenceNanos(now) : peer.expectedNanos(now))
+                        > peers.slowNanos();
                 // A suspect is probed only when a read wanted it, so an idle client sends nothing.
                 peers.probe(peer);
             }

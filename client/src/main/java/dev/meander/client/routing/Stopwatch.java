@@ -98,7 +98,7 @@ public final class Stopwatch {
         List<Peer> witnesses = all.stream()
                 .filter(peer -> all.size() == 1 || !peer.equals(except))
                 .sorted(Comparator.comparing((Peer peer) -> peer.isDown(now))
-                        .thenComparingLong(peer -> now - peer.heardNanos))
+                        .thenComparingLong(peer -> now - peer.detector.heardNanos()))
                 .limit(WITNESSES_ASKED)
                 .toList();
         int[] awaited = {witnesses.size()};
