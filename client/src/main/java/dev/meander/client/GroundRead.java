@@ -232,7 +232,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
                         && options.hedging()
                         && cluster.replicas.hasQuicker(ask.work.get(0).route(), peer, age)
                         && cluster.hedges.spend());
-        cluster.peers.watch(peer);
+        if (peer.isStalled(now)) {
+            cluster.peers.probe(peer);
+        }
         // The longer it has waited, the less a moment matters, and a queue of thousands must not be reviewed
         // constantly.
         ask.reviewNanos = now + Math.min(MAX_REVIEW_NANOS, ask.overdue ? NEVER : Math.max(age / 2, allowed - silence));

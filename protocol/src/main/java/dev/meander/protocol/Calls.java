@@ -95,6 +95,10 @@ public final class Calls {
         this.cluster = cluster;
     }
 
+    public long cluster() {
+        return cluster;
+    }
+
     public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         Connection connection = connection(address);
         long id = ++lastCall;

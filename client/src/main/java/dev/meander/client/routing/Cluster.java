@@ -37,7 +37,7 @@ public final class Cluster {
         hedgeDelay = new HedgeDelay(loop);
         outages = new Outages(loop, map);
         throttle = new Throttle(loop);
-        peers = new Peers(loop, calls, hedgeDelay);
+        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay);
         keepAlive = new KeepAlive(loop, peers);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, map, peers, seeds);
@@ -51,6 +51,7 @@ public final class Cluster {
         feed.close();
         keepAlive.close();
         calls.close();
+        peers.close();
     }
 
     /** Takes in what a server said in place of an answer. */

@@ -1,7 +1,7 @@
 package dev.meander.client.routing;
 
 /**
- * Judges one server by its <em>silence</em>: the time for which it has owed a reply to a read or a ping, and sent not a
+ * Judges one link to a server by its <em>silence</em>: the time for which it has owed a reply to a read or a ping, and sent not a
  * byte. The size of an answer plays no part in that. Every choice of a server, hedge and recall of a write goes by this
  * verdict. Times are the loop's nanoseconds.
  */
@@ -81,7 +81,7 @@ final class FailureDetector {
     }
 
     boolean isFresh(long now) {
-        return !isDown(now) && now - heardNanos < FRESH_NANOS;
+        return now - heardNanos < FRESH_NANOS;
     }
 
     /** If true, a ping must follow, and then {@link #pingEnded}. The slower the server, the rarer they are. */

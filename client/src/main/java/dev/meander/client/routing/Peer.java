@@ -22,7 +22,10 @@ public final class Peer {
     /** The same server as seen through each relay that has been tried. */
     final Map<Peer, Peer> detours = new LinkedHashMap<>(0);
 
+    /** Of the link for reads. */
     final FailureDetector detector;
+    /** Of the link for writes and all else. */
+    final FailureDetector callDetector = new FailureDetector(false);
 
     Server server;
 
@@ -80,7 +83,7 @@ public final class Peer {
     }
 
     public boolean isDown(long now) {
-        return detector.isDown(now);
+        return detector.isDown(now) || callDetector.isDown(now);
     }
 
     /** Whether it has been silent for so long that its reads should go elsewhere, whatever that costs. */
@@ -90,7 +93,7 @@ public final class Peer {
 
     /** Whether it has just shown that it is alive. */
     public boolean isFresh(long now) {
-        return detector.isFresh(now);
+        return !isDown(now) && (detector.isFresh(now) || callDetector.isFresh(now));
     }
 
     /** For how long it has owed a reply and sent nothing at all. */

@@ -26,21 +26,25 @@ public final class Peers {
 
     private final Loop loop;
     private final Calls calls;
+    /** Reads and pings have links of their own, which a server gives to its query threads. */
+    private final Calls reads;
+
     private final HedgeDelay hedgeDelay;
     private final Map<Long, Peer> byNode = new HashMap<>();
     private @Nullable Peer lastHeard;
 
-    Peers(Loop loop, Calls calls, HedgeDelay hedgeDelay) {
+    Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay) {
         this.loop = loop;
         this.stamps = new Stamps(loop);
         this.calls = calls;
+        this.reads = reads;
         this.hedgeDelay = hedgeDelay;
     }
 
     /** For a call that may rightly take long. */
     public void call(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
-        send(peer, request, timeoutNanos, reply -> {
-            heard(peer, reply, loop.nanos());
+        send(peer, calls, request, timeoutNanos, reply -> {
+            heard(peer, peer.callDetector, reply, loop.nanos());
             onReply.accept(reply);
         });
     }
@@ -54,13 +58,14 @@ public final class Peers {
         if (timed && !request.hasPing() && peer.gathered++ == 0) {
             loop.execute(() -> peer.gathered = 0);
         }
-        send(peer, request, timeoutNanos, reply -> {
+        reads.setCluster(calls.cluster());
+        send(peer, reads, request, timeoutNanos, reply -> {
             long now = loop.nanos();
             peer.detector.settle();
             if (!isLost(reply) && peer.relay == null) {
                 peer.observeClock(reply, now);
             }
-            heard(peer, reply, now);
+            heard(peer, peer.detector, reply, now);
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);
             }
@@ -73,7 +78,7 @@ public final class Peers {
 
     /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */
     public void cancel(Peer peer, long call) {
-        calls.send(peer.server.getAddress(), Message.newBuilder().setCancel(call));
+        reads.send(peer.server.getAddress(), Message.newBuilder().setCancel(call));
     }
 
     /** Whether the reply's delay says how fast its server is. */
@@ -83,7 +88,7 @@ public final class Peers {
 
     /** Counts as heard the bytes of a large reply that is still coming. To be called before a silence is acted on. */
     public void listen(Peer peer, long now) {
-        long quiet = calls.quietNanos(peer.server.getAddress());
+        long quiet = reads.quietNanos(peer.server.getAddress());
         if (peer.relay == null && quiet < peer.silenceNanos(now)) {
             peer.detector.heard(now - quiet);
         }
@@ -113,6 +118,9 @@ public final class Peers {
         if (peer.detector.startsPing(peer.expectedNanos(now), now)) {
             ping(peer, reply -> peer.detector.pingEnded());
         }
+        if (peer.callDetector.isDown(now)) {
+            watch(peer);
+        }
     }
 
     void ping(Peer peer, Consumer<Message> onReply) {
@@ -123,10 +131,16 @@ public final class Peers {
         return byNode.values().stream();
     }
 
-    /** Called while a slow call is in flight, to tell a server that is at work from one that has frozen. */
+    /** Called while a slow {@link #call} is in flight, to tell a server that is at work from one that has frozen. */
     public void watch(Peer peer) {
-        if (loop.nanos() - peer.detector.heardNanos() > FailureDetector.STALLED_NANOS) {
-            probe(peer);
+        FailureDetector detector = peer.callDetector;
+        long now = loop.nanos();
+        if (now - detector.heardNanos() > FailureDetector.STALLED_NANOS && detector.startsPing(0, now)) {
+            detector.owe(now);
+            call(peer, Message.newBuilder().setPing(Ping.getDefaultInstance()), PING_TIMEOUT_NANOS, reply -> {
+                detector.settle();
+                detector.pingEnded();
+            });
         }
     }
 
@@ -147,6 +161,10 @@ public final class Peers {
         return lastHeard;
     }
 
+    void close() {
+        reads.close();
+    }
+
     void learn(Server server) {
         if (server.getState() == Server.State.GONE) {
             byNode.remove(server.getId());
@@ -155,20 +173,20 @@ public final class Peers {
         }
     }
 
-    private void send(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+    private void send(Peer peer, Calls direct, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         if (peer.relay == null) {
-            calls.call(peer.server.getAddress(), request, timeoutNanos, onReply);
+            direct.call(peer.server.getAddress(), request, timeoutNanos, onReply);
         } else {
             Relayed.call(calls, peer.relay.server.getAddress(), peer.server.getId(), request, timeoutNanos, onReply);
         }
     }
 
-    private void heard(Peer peer, Message reply, long now) {
+    private void heard(Peer peer, FailureDetector detector, Message reply, long now) {
         if (isLost(reply)) {
-            peer.detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
+            detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
             return;
         }
-        peer.detector.heard(now);
+        detector.heard(now);
         lastHeard = peer.relay == null ? peer : lastHeard;
         if (reply.getClock() != 0) {
             stamps.heard(reply.getClock(), now);

@@ -8,7 +8,7 @@ import dev.meander.protocol.Loop;
  * refused as overloaded, for a range that no replica serves, and for a server that refuses writes.
  */
 public final class RetryBudget {
-    private static final int PER_SUCCESS = 2;
+    private static final double PER_SUCCESS = 2;
     private static final int AT_REST = 16;
     /** The balance returns to its rest over about this time, which both forgets old successes and is the trickle. */
     private static final double FADE_NANOS = 200_000_000;
