@@ -7,12 +7,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,12 +32,12 @@ class ClusterLifeTest {
         meander("cluster", "start", "--dir", dir, "--port", 0, "--set", "range.max-items=2000")
                 .ok();
         LocalCluster cluster = LocalCluster.open(dir);
-        List<String> rows = importRows(5000);
+        List<String> rows = Run.importRows(dir, 5000, 1);
 
         cluster.kill();
         on("get", "0", "--timeout", 0.5).exits(Exit.UNAVAILABLE, "cluster start");
         meander("cluster", "start", "--dir", dir).ok();
-        assertHolds(rows);
+        Run.assertHolds(dir, rows);
 
         cluster.killNode("n1");
         assertThat(on("status").out()).contains("cluster start-node n1");
@@ -58,7 +55,7 @@ class ClusterLifeTest {
             assertThat(range.get("replicas").valueStream().map(JsonNode::asString))
                     .doesNotContain("n2");
         }
-        assertHolds(rows);
+        Run.assertHolds(dir, rows);
 
         meander("cluster", "stop", "--dir", dir).ok();
         assertThat(cluster.names()).allMatch(name -> cluster.process(name).isEmpty());
@@ -95,25 +92,6 @@ class ClusterLifeTest {
     }
 
     private Run on(Object... args) {
-        List<Object> all = new ArrayList<>(List.of(args));
-        all.add("--cluster=" + dir);
-        return meander(all.toArray());
-    }
-
-    private List<String> importRows(int count) throws IOException {
-        Random random = new Random(1);
-        List<String> rows = new ArrayList<>(List.of("layer,id,lat,lon,value"));
-        for (int i = 0; i < count; i++) {
-            rows.add("default," + i + "," + random.nextDouble(-90, 90) + "," + random.nextDouble(-180, 180) + ","
-                    + "v".repeat(200));
-        }
-        on("import", Files.write(dir.resolve("rows.csv"), rows)).ok();
-        return rows.stream().sorted().toList();
-    }
-
-    /** An export walks the homes, and a search the ground. */
-    private void assertHolds(List<String> rows) {
-        assertThat(on("export").ok().out().lines().sorted().toList()).isEqualTo(rows);
-        assertThat(on("near", 0, 0, "30000km", "--count").ok().out()).isEqualTo(rows.size() - 1 + "\n");
+        return Run.on(dir, args);
     }
 }

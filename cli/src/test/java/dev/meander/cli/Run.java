@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,6 +29,31 @@ record Run(int status, String out, String err) {
                 new Terminal(new ByteArrayInputStream(input), out, new PrintStream(err, true, UTF_8), false),
                 Arrays.stream(args).map(Object::toString).toArray(String[]::new));
         return new Run(status, out.toString(UTF_8), err.toString(UTF_8));
+    }
+
+    /** On the local cluster in this folder. */
+    static Run on(Path cluster, Object... args) {
+        List<Object> all = new ArrayList<>(List.of(args));
+        all.add("--cluster=" + cluster);
+        return meander(all.toArray());
+    }
+
+    /** Puts the ids from 0 up at random places. Gives the lines of the file, sorted. */
+    static List<String> importRows(Path cluster, int count, long seed) throws IOException {
+        Random random = new Random(seed);
+        List<String> rows = new ArrayList<>(List.of("layer,id,lat,lon,value"));
+        for (int i = 0; i < count; i++) {
+            rows.add("default," + i + "," + random.nextDouble(-90, 90) + "," + random.nextDouble(-180, 180) + ","
+                    + "v".repeat(200));
+        }
+        on(cluster, "import", Files.write(cluster.resolve("rows.csv"), rows)).ok();
+        return rows.stream().sorted().toList();
+    }
+
+    /** An export walks the homes, and a search the ground. */
+    static void assertHolds(Path cluster, List<String> rows) {
+        assertThat(on(cluster, "export").ok().out().lines().sorted().toList()).isEqualTo(rows);
+        assertThat(on(cluster, "near", 0, 0, "30000km", "--count").ok().out()).isEqualTo(rows.size() - 1 + "\n");
     }
 
     Run ok() {

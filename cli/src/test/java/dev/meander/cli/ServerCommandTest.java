@@ -45,6 +45,9 @@ class ServerCommandTest {
         meander("status", "--wait=90", join, keys + "read").ok();
         meander("put", "x", 1, 2, "kept", join, keys + "write").ok();
         meander("put", "y", 1, 2, join, keys + "read").exits(Exit.UNAUTHORIZED, "");
+        meander("recover", join, keys + "write").exits(Exit.UNAUTHORIZED, "admin");
+        meander("recover", join).exits(Exit.UNAUTHORIZED, "credentials");
+        assertThat(meander("recover", join, keys + "admin").ok().out()).contains("nothing to recover");
         meander("get", "x", join).exits(Exit.UNAUTHORIZED, "credentials");
 
         a.destroy();

@@ -5,6 +5,7 @@ import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
 import dev.meander.server.Node;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.DamagedDiskException;
 import dev.meander.storage.FileDisk;
 import dev.meander.wire.Message;
@@ -42,6 +43,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     private final Consumer<Throwable> crash;
     private @Nullable FileDisk disk;
     private @Nullable StallWatch watch;
+    private SetAside setAside = SetAside.NONE;
     private volatile @Nullable Node node;
 
     RunningNode(Security security, Consumer<Throwable> crash) {
@@ -63,6 +65,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         try {
             FileDisk opened = FileDisk.open(dir, runtime, this::failed);
             disk = opened;
+            setAside = new SetAsideFolders(dir, runtime);
             CompletableFuture<Void> started = CompletableFuture.runAsync(
                     () -> {
                         Node fresh = new Node(config, runtime, runtime, opened, this);
@@ -141,6 +144,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     @Override
     public void refuse(String reason) {
         end(new End(Fate.REFUSED, reason));
+    }
+
+    @Override
+    public SetAside setAside() {
+        return setAside;
     }
 
     private void end(End end) {

@@ -1,0 +1,96 @@
+package dev.meander.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.launch.LocalCluster;
+import dev.meander.storage.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Lost majorities among real processes, brought back through the command line. */
+class RecoverCommandTest {
+    private static final int ROWS = 3000;
+
+    @TempDir
+    Path dir;
+
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void start() {
+        cluster = LocalCluster.create(dir, 3, Map.of("range.max-items", "1000"));
+        cluster.start();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.kill();
+    }
+
+    @Test
+    void oneSurvivorBringsEverythingBack() throws IOException {
+        List<String> rows = importRows(1);
+        assertThat(on("recover").ok().out()).contains("nothing to recover");
+        replaceDisk("n1");
+        replaceDisk("n2");
+        assertThat(on("recover").ok().out())
+                .contains("lost their majority", "n1,n2", "What may be lost", "--accept-loss");
+        on("recover", "--accept-loss").exits(Exit.UNAVAILABLE, "only one server answers");
+
+        cluster.startNode("n1");
+        cluster.startNode("n2");
+        JsonNode done = on("recover", "--accept-loss", "--json").ok().json();
+        assertThat(done.get("recovered").asBoolean()).isTrue();
+        assertThat(done.get("ranges")
+                        .valueStream()
+                        .map(range -> range.get("kind").asString()))
+                .contains("ground", "home", "control");
+        assertThat(done.at("/items_lost/count").asLong()).isZero();
+        assertHolds(rows);
+        assertHolds(importRows(2));
+        on("status", "--wait", 120).ok();
+    }
+
+    @Test
+    void theNewestCopyIsTakenFromASetAsideFolder() throws IOException {
+        importRows(1);
+        cluster.killNode("n3");
+        List<String> rows = importRows(2);
+        cluster.killNode("n1");
+        FileDisk.setAside(cluster.folder("n1"));
+        replaceDisk("n2");
+        Files.createDirectories(cluster.folder("n2").resolve("set-aside-1"));
+        cluster.names().forEach(cluster::startNode);
+
+        assertThat(on("recover", "--accept-loss").ok().out())
+                .contains("n1/set-aside-1", "cannot be read, and is not used: n2: set-aside-1", "Recovered");
+        assertHolds(rows);
+    }
+
+    private void replaceDisk(String name) throws IOException {
+        cluster.killNode(name);
+        MoreFiles.deleteRecursively(cluster.folder(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private Run on(Object... args) {
+        return Run.on(dir, args);
+    }
+
+    private List<String> importRows(long seed) throws IOException {
+        return Run.importRows(dir, ROWS, seed);
+    }
+
+    private void assertHolds(List<String> rows) {
+        Run.assertHolds(dir, rows);
+    }
+}
