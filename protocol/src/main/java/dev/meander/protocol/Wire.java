@@ -75,6 +75,14 @@ public final class Wire {
                 .orElse(0L);
     }
 
+    /** The reply's failure. A link that was closed for its credentials makes it {@code UNAUTHORIZED}. */
+    public static Failure failureOf(Message reply) {
+        Failure failure = reply.getFailure();
+        return reply.getCall() == 0 && failure.getMessage().contains(": unauthorized: ")
+                ? failure.toBuilder().setCode(Failure.Code.UNAUTHORIZED).build()
+                : failure;
+    }
+
     public static Failure failure(Failure.Code code, String message) {
         return Failure.newBuilder().setCode(code).setMessage(message).build();
     }

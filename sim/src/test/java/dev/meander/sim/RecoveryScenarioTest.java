@@ -42,7 +42,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -313,6 +312,36 @@ class RecoveryScenarioTest {
         finishWith(written);
     }
 
+    /** They wake with all that they need to renew their leases. */
+    @Test
+    void replicasThatWerePausedAnswerNobodyWhenTheyWake() {
+        cluster.startServers(3);
+        stage.rest();
+        put(0, 20, PARIS);
+        Machine leader = stage.leader(keyAt(PARIS));
+        Machine follower = holdersAt(PARIS).stream()
+                .filter(machine -> !machine.equals(leader))
+                .findAny()
+                .orElseThrow();
+        List<Machine> paused = List.of(leader, follower);
+        List<Runnable> resumes = paused.stream().map(Machine::pause).toList();
+        operator.recover();
+        put(0, 20, SYDNEY);
+        // News from the others comes later than their own.
+        List<Machine> others = cluster.machines.stream()
+                .filter(machine -> !paused.contains(machine))
+                .toList();
+        Runnable heal = cluster.network.cut(computers(others), computers(paused));
+        resumes.forEach(Runnable::run);
+        for (int millis = 0; millis < 2000; millis++) {
+            world.runFor(MILLIS);
+            assertThat(paused).noneMatch(machine -> mayAnswer(machine));
+        }
+        heal.run();
+        finishWith(written);
+        assertThat(paused).allMatch(machine -> machine.drive.setAside.size() == 1);
+    }
+
     /** The fence comes long before the end of the lease that the survivor last backed. */
     @Test
     void noWriteIsTakenWhileAnOldReplicaStillHoldsALease() {
@@ -325,16 +354,14 @@ class RecoveryScenarioTest {
         rest.add(other.computer);
         slow.cluster.network.separate(List.of(reader.computer), rest);
         holders.get(1).stop(true);
-        BooleanSupplier leased = () -> reader.node().groundReplicas().stream()
-                .anyMatch(replica -> replica.mayAnswer(reader.loop().nanos()));
 
         Operator.Run run = other.begin(true);
         slow.cluster.await(
                 "new ground", 25, () -> slow.cluster.rangeOf(keyAt(PARIS)).getRevived());
-        assertThat(leased.getAsBoolean()).isTrue();
+        assertThat(mayAnswer(reader)).isTrue();
         slow.cluster.await(
                 "its release", 60, () -> !slow.cluster.rangeOf(keyAt(PARIS)).getRevived());
-        assertThat(leased.getAsBoolean()).isFalse();
+        assertThat(mayAnswer(reader)).isFalse();
         run.await();
     }
 
@@ -362,6 +389,11 @@ class RecoveryScenarioTest {
         }
         operator.recover();
         finishWith(written);
+    }
+
+    private static boolean mayAnswer(Machine machine) {
+        return machine.node().groundReplicas().stream()
+                .anyMatch(replica -> replica.mayAnswer(machine.loop().nanos()));
     }
 
     private SimClient client(String name) {

@@ -16,7 +16,6 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
-import dev.meander.wire.Server;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +40,7 @@ public final class RecoveryService {
     private final SetAside setAside;
     private final Surveyor surveyor;
     private final LeaderRequests leaders;
+    private final Fences fences;
     private long run;
 
     public RecoveryService(Services services, Host host, ReplicaAdmin replicas, SetAside setAside) {
@@ -49,6 +49,7 @@ public final class RecoveryService {
         this.replicas = replicas;
         this.setAside = setAside;
         this.surveyor = new Surveyor(services, host, replicas, setAside);
+        this.fences = new Fences(services);
         this.leaders = new LeaderRequests(services, host, replicas);
     }
 
@@ -74,32 +75,14 @@ public final class RecoveryService {
                     replicas.discardSealed(done);
                 });
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
+            case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
             default -> leaders.handle(request, reply);
         }
     }
 
-    /**
-     * Whether the sender of a message has been given up, in which case it is told so. It may only have been cut off,
-     * and have another such server with which it makes a majority of a range that has been replaced.
-     */
+    /** See {@link Fences}. */
     public boolean turnsAway(Message message, Consumer<Message.Builder> reply) {
-        if (!message.hasPeer() && !message.hasStep()) {
-            return false;
-        }
-        Server sender = services.map()
-                .server(
-                        message.hasPeer()
-                                ? message.getPeer().getFrom()
-                                : message.getStep().getSender());
-        if (sender == null || sender.getState() != Server.State.GONE) {
-            return false;
-        }
-        RecoveryRequest.Builder notice = RecoveryRequest.newBuilder().setGivenUp(sender);
-        services.calls().send(sender.getAddress(), Message.newBuilder().setRecovery(notice));
-        if (message.hasStep()) {
-            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the cluster has given up " + sender.getName()));
-        }
-        return true;
+        return fences.turnsAway(message, reply);
     }
 
     static void answer(RecoveryReply.Builder answer, Consumer<Message.Builder> reply) {

@@ -36,6 +36,12 @@ final class Surveyor {
         this.setAside = setAside;
     }
 
+    /** Longer than a range with a majority can be without a leader, even after a start. */
+    static long patienceMs(Settings settings) {
+        return settings.get(Setting.CONFIRM_MS)
+                + 3 * settings.get(Setting.TICK_MS) * settings.get(Setting.ELECTION_TICKS);
+    }
+
     void survey(RecoveryRequest.Survey request, Consumer<Survey.Builder> done) {
         SpanSet spans = new SpanSet(Lists.transform(request.getSpansList(), Wire::span));
         confirmLeads(leading -> {
@@ -81,12 +87,12 @@ final class Surveyor {
 
     private Survey.Builder describeServer(boolean withServers, SpanSet spans) {
         Settings settings = services.settings();
-        long electionMs = settings.get(Setting.TICK_MS) * settings.get(Setting.ELECTION_TICKS);
+
         Survey.Builder survey = Survey.newBuilder()
                 .setSelf(host.self())
                 .setDisk(host.diskState())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))
-                .setPatienceMs(Ints.saturatedCast(settings.get(Setting.CONFIRM_MS) + 3 * electionMs))
+                .setPatienceMs(Ints.saturatedCast(patienceMs(settings)))
                 .setLeaseMs((int) settings.get(Setting.LEASE_MS))
                 .setRetentionMs((int) settings.get(Setting.RETENTION_MS));
         if (withServers) {

@@ -128,8 +128,11 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
         private Census collect(Map<String, Message> replies) {
             Census census = new Census(cluster, new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
             replies.forEach((address, reply) -> {
-                if (reply.getFailure().getCode() == Failure.Code.UNAUTHORIZED && seeds.contains(address)) {
-                    throw new RecoveryException(Failure.Code.UNAUTHORIZED, "a recovery needs admin credentials");
+                if (Wire.failureOf(reply).getCode() == Failure.Code.UNAUTHORIZED && seeds.contains(address)) {
+                    throw new RecoveryException(
+                            Failure.Code.UNAUTHORIZED,
+                            "a recovery needs admin credentials: "
+                                    + reply.getFailure().getMessage());
                 }
                 Survey survey = reply.getRecoveryReply().getSurvey();
                 long node = survey.getSelf().getId();
