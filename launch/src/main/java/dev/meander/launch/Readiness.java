@@ -1,5 +1,6 @@
 package dev.meander.launch;
 
+import com.google.common.base.CharMatcher;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
@@ -53,7 +54,9 @@ final class Readiness {
         if (!status.getCurrent() || !status.getServing()) {
             return status.getProblemsCount() == 0
                     ? "some ranges lack replicas or a leader"
-                    : status.getProblems(0).getWhat();
+                    : status.getProblems(0).getWhat() + " "
+                            + CharMatcher.is('.')
+                                    .trimTrailingFrom(status.getProblems(0).getRemedy());
         }
         return missing.isEmpty() ? "" : "not up: " + String.join(", ", missing);
     }

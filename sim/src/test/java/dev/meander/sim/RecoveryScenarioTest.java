@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Hit;
 import dev.meander.client.Outcome;
@@ -291,6 +292,59 @@ class RecoveryScenarioTest {
         finishWith(homesAreOlder ? written : before);
     }
 
+    /** The best copy of its old ground has lost it, and the best copy of its new ground has yet to get it. */
+    @Test
+    void anItemThatMovedBetweenTwoSnapshotsIsTakenFromAnOlderCopy() {
+        cluster.startServers(3);
+        stage.rest();
+        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
+        Machine late = cluster.machines.get(3);
+        List<Machine> first = List.of(n2, n3, late);
+        put(0, 20, PARIS);
+        pin(Map.of(keyAt(PARIS), first, keyAt(SYDNEY), List.of(n1, n2, n3)), first);
+        Map<Name, Point> expected = new HashMap<>(written);
+        Map<Machine, DiskImage> snapshots = new HashMap<>();
+        cluster.machines.forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
+        put(0, 10, SYDNEY);
+        delete(5, 15);
+        world.runFor(2 * SECONDS);
+        snapshots.put(late, late.drive.image.copy());
+        restore(snapshots);
+
+        Findings findings = operator.recover();
+        IntStream.range(5, 15).forEach(number -> expected.remove(bike(number)));
+        assertThat(findings.setBack().first()).containsExactlyInAnyOrderElementsOf(names(0, 5));
+        assertThat(findings.gone().count()).isZero();
+        finishWith(expected);
+    }
+
+    @Test
+    void copiesWithBadBlocksMakeUpForEachOther() {
+        put(0, 20, PARIS);
+        put(20, 40, SYDNEY);
+        world.runFor(2 * SECONDS);
+        n1.drive.damage(cellOf(PARIS));
+        n2.drive.damage(cellOf(PARIS));
+        n3.drive.damage(cellOf(SYDNEY));
+        cluster.machines.forEach(machine -> machine.drive.damage(Span.HOMES));
+        world.runFor(10 * SECONDS);
+
+        assertThat(operator.recover().gone().count()).isZero();
+        finishWith(written);
+    }
+
+    @Test
+    void aBadBlockInTheOnlyCopyCostsOnlyItsItems() {
+        put(0, 20, PARIS);
+        put(20, 40, SYDNEY);
+        replaceDisks(n1, n2);
+        n3.drive.damage(cellOf(SYDNEY));
+
+        assertThat(operator.look().lost().getFirst().copies()).singleElement().matches(Findings.Remnant::damaged);
+        assertThat(operator.recover().gone().first()).containsExactlyInAnyOrderElementsOf(names(20, 40));
+        finishWith(Maps.filterValues(written, PARIS::equals));
+    }
+
     /** The two make a majority of the old ground, and carry on by themselves until they hear from anybody. */
     @Test
     void replicasThatWereOnlyCutOffNeverServeAgainAndKeepTheirFolders() {
@@ -432,6 +486,10 @@ class RecoveryScenarioTest {
 
     private static Key keyAt(Point place) {
         return new Key(place.cell(), 0);
+    }
+
+    private static Span cellOf(Point place) {
+        return new Span(keyAt(place), new Key(place.cell() + 1, 0));
     }
 
     private List<Machine> holdersAt(Point place) {

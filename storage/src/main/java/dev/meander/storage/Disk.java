@@ -31,6 +31,9 @@ public interface Disk {
         default boolean salvages() {
             return false;
         }
+
+        /** If it salvages: the keys of a bad block that it has gone past. Called before {@link #end}. */
+        default void skipped(Span keys) {}
     }
 
     /** Called once, before anything else. */

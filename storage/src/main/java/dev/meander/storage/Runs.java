@@ -106,6 +106,7 @@ record Runs(List<Run> list) {
             }
         }
         if (salvage || rows.isWhole()) {
+            rows.lost().forEach(reader::skipped);
             reader.end();
         }
         return rows.lost();

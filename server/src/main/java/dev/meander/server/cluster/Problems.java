@@ -72,7 +72,8 @@ final class Problems {
                         + " has heard. Queries and writes go on; repairs and rebalancing wait.",
                 holders.isEmpty()
                         ? "Start the servers that are stopped, and check the network between them."
-                        : "Make sure that most of " + String.join(", ", holders) + " run and reach each other.");
+                        : "Make sure that most of " + String.join(", ", holders)
+                                + " run and reach each other. If their disks are lost, run `meander recover`.");
     }
 
     void inspect(RangeState state) {
@@ -134,7 +135,7 @@ final class Problems {
         add(
                 outdated,
                 "Servers whose disks are old copies",
-                "They start again empty once their ranges have a majority without them.");
+                "They start again empty once their ranges have a majority without them. If that does not come, run `meander recover`.");
     }
 
     private static String bringBack(Set<String> names) {

@@ -43,6 +43,20 @@ public final class GroundRows {
                 .build();
     }
 
+    /** The step that puts this row. */
+    public static Change arrival(long cell, ItemName name, byte[] row) {
+        return Change.newBuilder()
+                .setName(name.toWire())
+                .setVersion(Rows.version(row, 0))
+                .setArrive(true)
+                .setCell(cell)
+                .setLat(Rows.lat(row, 0))
+                .setLon(Rows.lon(row, 0))
+                .setValue(value(row))
+                .setAttributes(UnsafeByteOperations.unsafeWrap(attributes(row)))
+                .build();
+    }
+
     static byte[] of(ItemName name, Change change) {
         return Rows.of(
                 name, change.getLat(), change.getLon(), change.getVersion(), change.getValue(), change.getAttributes());

@@ -48,13 +48,9 @@ public final class ReplicaAdmin {
         return replica.record();
     }
 
-    /** Reads its rows as they are now. A read that meets a bad block ends only if the reader salvages. */
-    public void read(Replica replica, Disk.RowReader reader, Runnable done) {
-        replicas.persistence.read(replica, reader, read -> done.run(), () -> {
-            if (reader.salvages()) {
-                done.run();
-            }
-        });
+    /** Reads its rows as they are now. {@code damaged} runs in place of {@code done} if it meets a bad block. */
+    public void read(Replica replica, Disk.RowReader reader, Runnable done, Runnable damaged) {
+        replicas.persistence.read(replica, reader, read -> done.run(), damaged);
     }
 
     public void whenSaved(Runnable saved) {

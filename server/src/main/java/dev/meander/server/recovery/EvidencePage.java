@@ -39,7 +39,7 @@ final class EvidencePage implements Disk.RowReader {
         homes = Wire.span(scan.getHomes());
         pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
         room = pageBytes;
-        page.setNext(Wire.of(end)).setMark(meta.getMark());
+        page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
     }
 
     RecoveryReply.Builder page() {

@@ -62,7 +62,7 @@ final class LeaderRequests {
         switch (request.getBodyCase()) {
             case HOLD -> call.hold();
             case SCAN -> leader.confirm(() -> services.loop().execute(call::scan), call::notLeader);
-            case DEPART -> call.depart();
+            case STEPS -> call.step();
             case MEND -> call.mend();
             case ENROLL -> call.enroll();
             default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a step of a recovery"));
@@ -102,7 +102,9 @@ final class LeaderRequests {
         /** Rows are read from the disk, so a scan loads nothing into memory. */
         void scan() {
             boolean held = replica.descriptor().getHeldBy() != 0;
-            if (replica.leadership().isEmpty() || !replica.span().equals(span)) {
+            if (replica.leadership().isEmpty()
+                    || replica.isQuarantined()
+                    || !replica.span().equals(span)) {
                 notLeader();
             } else if (held && replica.applied() < leader.lastIndex()) {
                 // Writes that were proposed just after the hold.
@@ -114,18 +116,18 @@ final class LeaderRequests {
                         new EvidencePage(request, span, replica.state().meta(), pageBytes);
                 RangeHint hint = replica.hint();
                 replicas.read(
-                        replica, rows, () -> RecoveryService.answer(rows.page().setRange(hint), reply));
+                        replica, rows, () -> RecoveryService.answer(rows.page().setRange(hint), reply), this::later);
             }
         }
 
-        void depart() {
+        void step() {
             Failure obstacle = replica.descriptor().getHeldBy() == 0 ? leader.obstacle() : null;
             if (obstacle != null || replica.kind() != RangeKind.GROUND) {
                 reply.accept(Message.newBuilder().setFailure(obstacle != null ? obstacle : wrongKind()));
                 return;
             }
             StepRequest.Builder steps = StepRequest.newBuilder();
-            request.getDepart().getStepsList().stream()
+            request.getSteps().getStepsList().stream()
                     .filter(step -> span.contains(StepService.keyOf(step)))
                     .forEach(steps::addSteps);
             propose(Command.newBuilder().setSteps(steps));

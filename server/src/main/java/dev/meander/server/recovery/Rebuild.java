@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
@@ -13,6 +14,7 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
@@ -77,6 +79,7 @@ final class Rebuild {
         RangeState state = factory.create(span, record.getMeta());
         RangeState.Loader loader = state.loader();
         Changes rows = new Changes();
+        List<Span> damaged = new ArrayList<>();
         Disk.RowReader both = new Disk.RowReader() {
             @Override
             public void row(Key key, byte[] name, byte[] value) {
@@ -88,8 +91,24 @@ final class Rebuild {
             public void end() {
                 loader.end();
             }
+
+            @Override
+            public boolean salvages() {
+                return true;
+            }
+
+            @Override
+            public void skipped(Span keys) {
+                damaged.add(keys);
+            }
         };
         Runnable read = () -> {
+            if (RangeKind.of(span.start()) == RangeKind.HOME && damaged.stream().anyMatch(span::overlaps)) {
+                // Its missing rows would pass for deletes. The next survey finds the damage, and does without this
+                // copy.
+                failed.accept("the copy of range " + record.getRange().getId() + " has a new bad block");
+                return;
+            }
             loader.install();
             changes.addAll(rows);
             states.put(span.start(), state);

@@ -1,5 +1,7 @@
 package dev.meander.server.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -74,6 +76,8 @@ public final class RecoveryService {
                     request.getDiscard().getRevivedList().forEach(services.map()::learn);
                     replicas.discardSealed(done);
                 });
+            case SEARCH ->
+                SetAsideSearch.run(request, setAside, this::parse, host.cluster(), page -> answer(page, reply));
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
             default -> leaders.handle(request, reply);
@@ -140,9 +144,12 @@ public final class RecoveryService {
         }
         open(revive.getSource().getFolder(), failed, shelf -> {
             ReplicaRecord copy = shelf.record(revive.getSource().getRange().getId());
-            if (copy == null) {
+            if (copy == null
+                    || (revive.getSource().getFolder().isEmpty()
+                            && !replicas.isSealed(
+                                    requireNonNull(replicas.get(copy.getRange().getId()))))) {
                 failed.accept(
-                        "the copy of range " + revive.getSource().getRange().getId() + " is gone");
+                        "the copy of range " + revive.getSource().getRange().getId() + " is gone, or is not sealed");
             } else {
                 new Rebuild(replicas.states(), shelf, failed).run(copy, Lists.transform(ranges, Wire::span), found);
             }
@@ -164,6 +171,10 @@ public final class RecoveryService {
         return metas;
     }
 
+    private SavedState parse(Disk.Recovered folder) {
+        return SavedState.read(folder, services.loop().random());
+    }
+
     private void open(String folder, Consumer<String> failed, Consumer<Shelf> opened) {
         if (folder.isEmpty()) {
             opened.accept(Shelf.of(replicas));
@@ -174,10 +185,7 @@ public final class RecoveryService {
             if (contents == null) {
                 failed.accept(folder + " can no longer be read");
             } else {
-                opened.accept(Shelf.of(
-                        setAside,
-                        folder,
-                        SavedState.read(contents, services.loop().random())));
+                opened.accept(Shelf.of(setAside, folder, parse(contents)));
             }
         });
     }

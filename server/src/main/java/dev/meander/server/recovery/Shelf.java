@@ -17,10 +17,10 @@ interface Shelf {
     @Nullable
     ReplicaRecord record(long range);
 
-    /** Reads the rows as of the record's last applied entry. */
+    /** Reads the rows as of the record's last applied entry. The reader must salvage. */
     void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed);
 
-    /** Only those that are sealed stand still, so only those may be read. */
+    /** Only a sealed replica stands still, so the rows of any other may be newer than its record. */
     static Shelf of(ReplicaAdmin replicas) {
         return new Shelf() {
             @Override
@@ -32,10 +32,10 @@ interface Shelf {
             @Override
             public void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
                 Replica replica = replicas.get(record.getRange().getId());
-                if (replica != null && replicas.isSealed(replica)) {
-                    replicas.read(replica, reader, done);
+                if (replica != null) {
+                    replicas.read(replica, reader, done, done);
                 } else {
-                    failed.accept("range " + record.getRange().getId() + " is not sealed here");
+                    failed.accept("range " + record.getRange().getId() + " is no longer here");
                 }
             }
         };

@@ -2,6 +2,7 @@ package dev.meander.server.recovery;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Wire;
@@ -12,12 +13,16 @@ import dev.meander.server.config.Settings;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.SavedState;
+import dev.meander.storage.Disk;
 import dev.meander.wire.Copy;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,22 +47,70 @@ final class Surveyor {
                 + 3 * settings.get(Setting.TICK_MS) * settings.get(Setting.ELECTION_TICKS);
     }
 
+    /** A copy, and where to read it. */
+    private record Found(Copy.Builder copy, ReplicaRecord record, Shelf shelf) {}
+
     void survey(RecoveryRequest.Survey request, Consumer<Survey.Builder> done) {
         SpanSet spans = new SpanSet(Lists.transform(request.getSpansList(), Wire::span));
         confirmLeads(leading -> {
             Survey.Builder survey = describeServer(request.getWithServers(), spans);
+            List<Found> copies = new ArrayList<>();
             for (Replica replica : replicas.all()) {
-                survey.addCopies(describe(replicas.record(replica), Shelf.of(replicas), spans)
+                Found found = describe(replicas.record(replica), Shelf.of(replicas), spans);
+                found.copy
                         .setCluster(host.cluster())
-                        .setLeading(leading.contains(replica.id()))
-                        .setSealed(replicas.isSealed(replica)));
+                        .setLeading(leading.contains(replica.id()) && !replica.isQuarantined())
+                        .setSealed(replicas.isSealed(replica));
+                copies.add(found);
             }
             if (spans.isEmpty()) {
-                done.accept(survey);
-            } else {
-                setAside.list(listing -> done.accept(addSetAside(listing, spans, survey)));
+                addChecked(copies.iterator(), survey, done);
+                return;
             }
+            setAside.list(listing -> {
+                addSetAside(listing, spans, copies, survey);
+                addChecked(copies.iterator(), survey, done);
+            });
         });
+    }
+
+    /** Reads each copy that might be used, one at a time, since only that finds its bad blocks. */
+    private void addChecked(Iterator<Found> copies, Survey.Builder survey, Consumer<Survey.Builder> done) {
+        while (copies.hasNext()) {
+            Found found = copies.next();
+            if (found.copy.getPartsCount() == 0) {
+                survey.addCopies(found.copy);
+                continue;
+            }
+            Disk.RowReader checker = new Disk.RowReader() {
+                @Override
+                public void row(Key key, byte[] name, byte[] value) {}
+
+                @Override
+                public boolean salvages() {
+                    return true;
+                }
+
+                @Override
+                public void skipped(Span keys) {
+                    found.copy.addDamaged(Wire.of(keys));
+                }
+            };
+            Runnable goOn = () -> services.loop().execute(() -> addChecked(copies, survey, done));
+            found.shelf.read(
+                    found.record,
+                    checker,
+                    () -> {
+                        survey.addCopies(found.copy);
+                        goOn.run();
+                    },
+                    reason -> {
+                        survey.addUnreadable(reason);
+                        goOn.run();
+                    });
+            return;
+        }
+        done.accept(survey);
     }
 
     /** A leader that has just lost its majority does not know yet, so each must hear from one now. */
@@ -104,15 +157,16 @@ final class Surveyor {
         return survey;
     }
 
-    private Survey.Builder addSetAside(SetAside.Listing listing, SpanSet spans, Survey.Builder survey) {
+    private void addSetAside(SetAside.Listing listing, SpanSet spans, List<Found> copies, Survey.Builder survey) {
         listing.folders().forEach((folder, contents) -> {
             SavedState saved = SavedState.read(contents, services.loop().random());
             Shelf shelf = Shelf.of(setAside, folder, saved);
             long cluster = saved.node().getCluster();
             for (ReplicaRecord record : saved.replicas()) {
-                Copy.Builder copy = describe(record, shelf, spans);
-                if (copy.getPartsCount() > 0) {
-                    survey.addCopies(copy.setFolder(folder).setCluster(cluster));
+                Found found = describe(record, shelf, spans);
+                if (found.copy.getPartsCount() > 0) {
+                    found.copy.setFolder(folder).setCluster(cluster);
+                    copies.add(found);
                 }
             }
             if (host.cluster() == 0) {
@@ -122,10 +176,10 @@ final class Surveyor {
                         .addAllServers(saved.servers().getServersList()));
             }
         });
-        return survey.addAllUnreadable(listing.unreadable());
+        survey.addAllUnreadable(listing.unreadable());
     }
 
-    private Copy.Builder describe(ReplicaRecord record, Shelf shelf, SpanSet spans) {
+    private Found describe(ReplicaRecord record, Shelf shelf, SpanSet spans) {
         RaftState log = record.getRaft();
         Copy.Builder copy = Copy.newBuilder()
                 .setNode(services.node())
@@ -138,8 +192,9 @@ final class Surveyor {
                                 ? log.getBaseTerm()
                                 : log.getEntriesList().getLast().getTerm())
                 .setGeneration(record.getRange().getGeneration());
+        Found found = new Found(copy, record, shelf);
         if (spans.isEmpty()) {
-            return copy;
+            return found;
         }
         Tail tail = new Tail(record, shelf::record);
         if (tail.parts().stream().map(Wire::span).anyMatch(spans::overlaps)) {
@@ -149,6 +204,6 @@ final class Surveyor {
                         Math.max(copy.getGeneration(), right.getRange().getGeneration()));
             }
         }
-        return copy;
+        return found;
     }
 }

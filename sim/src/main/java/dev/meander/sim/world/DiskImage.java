@@ -59,6 +59,13 @@ public final class DiskImage implements Changes.Target {
         badBlocks.add(span);
     }
 
+    /** Gives the reader the rows that are left. */
+    void salvage(Span span, Disk.RowReader reader) {
+        rows(span).forEach((row, value) -> reader.row(row.key, row.name, value));
+        badBlocks.spans().stream().filter(span::overlaps).forEach(reader::skipped);
+        reader.end();
+    }
+
     public boolean isDamaged(Span span) {
         return badBlocks.overlaps(span);
     }

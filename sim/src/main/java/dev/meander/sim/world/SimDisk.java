@@ -149,8 +149,7 @@ public final class SimDisk implements Disk {
                 return;
             }
             if (!view.isDamaged(span) || reader.salvages()) {
-                view.rows(span).forEach((row, value) -> reader.row(row.key, row.name, value));
-                reader.end();
+                view.salvage(span, reader);
             }
             if (view.isDamaged(span)) {
                 reportDamage();

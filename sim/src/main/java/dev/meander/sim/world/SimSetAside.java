@@ -25,10 +25,7 @@ public record SimSetAside(SimLoop loop, SimDisk.Drive drive) implements SetAside
     @Override
     public void read(String folder, Span span, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
         loop.schedule(drive.syncNanos + drive.readNanos, () -> {
-            requireNonNull(images().get(folder))
-                    .rows(span)
-                    .forEach((row, value) -> reader.row(row.key, row.name, value));
-            reader.end();
+            requireNonNull(images().get(folder)).salvage(span, reader);
             done.run();
         });
     }

@@ -35,8 +35,6 @@ import java.util.stream.Stream;
  */
 record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, Set<String> silent) {
     private static final long SURVEY_NANOS = RecoveryService.CONFIRM_NANOS + 2 * Session.SECOND;
-    /** Set-aside folders are opened. */
-    private static final long DEEP_SURVEY_NANOS = 60 * Session.SECOND;
 
     /** Takes one census after another, and finds the servers through each other. */
     static final class Taker {
@@ -81,7 +79,7 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
                     return completedFuture(reply);
                 }
                 spans.spans().forEach(span -> survey.addSpans(Wire.of(span)));
-                return session.call(address, request(survey.setWithServers(true)), DEEP_SURVEY_NANOS);
+                return session.call(address, request(survey.setWithServers(true)), Session.DISK_NANOS);
             });
         }
 

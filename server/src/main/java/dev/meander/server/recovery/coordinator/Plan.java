@@ -6,11 +6,13 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
@@ -48,11 +50,10 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
     record Revival(Span span, @Nullable RangeDescriptor former, List<Copy> copies) {}
 
     /** One of the ranges that a copy's log ends in. */
-    private record Part(Copy copy, RangeDescriptor range, Span span) {}
+    private record Part(Copy copy, RangeDescriptor range, Span span, SpanSet damaged) {}
 
     /** Raft's own order: of two logs of one range, the later holds every committed entry that the other does. */
-    private static final Comparator<Part> BY_LOG = Comparator.comparing((Part part) -> !part.copy.getDamaged())
-            .thenComparingLong(part -> part.copy.getLastTerm())
+    private static final Comparator<Part> BY_LOG = Comparator.comparingLong((Part part) -> part.copy.getLastTerm())
             .thenComparingLong(part -> part.copy.getLastIndex())
             .thenComparing(part -> part.copy.getFolder().isEmpty());
 
@@ -67,7 +68,11 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
         List<Part> parts = new ArrayList<>();
         for (Copy copy : census.copies()) {
             for (RangeDescriptor range : copy.getPartsList()) {
-                parts.add(new Part(copy, range, Wire.span(range)));
+                SpanSet damaged = new SpanSet(Lists.transform(copy.getDamagedList(), Wire::span));
+                // A home with rows missing would deny items that exist, and can be rebuilt from the ground instead.
+                if (RangeKind.of(range) != RangeKind.HOME || !damaged.overlaps(Wire.span(range))) {
+                    parts.add(new Part(copy, range, Wire.span(range), damaged));
+                }
                 newest.learn(RangeHint.newBuilder().setRange(range).build());
             }
         }
@@ -88,13 +93,19 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
         return new Plan(lost, givenUp, revivals);
     }
 
-    /** Cuts the span wherever a copy or a known range begins or ends, and joins neighbours with the same best copy. */
+    /** Cuts the span wherever a copy, a bad block or a known range begins or ends, and joins neighbours with the same best copy. */
     private static void divide(Span span, List<Part> all, ClusterMap newest, List<Revival> revivals) {
         List<Part> parts = all.stream().filter(part -> part.span.overlaps(span)).toList();
         TreeSet<Key> cuts = new TreeSet<>(List.of(Key.FIRST_HOME, Key.CONTROL, span.end()));
         Stream.concat(
                         parts.stream().map(Part::span),
                         newest.routes(span).stream().map(ClusterMap.Route::span))
+                .forEach(each -> cuts.addAll(List.of(each.start(), each.end())));
+        parts.stream()
+                .filter(part -> RangeKind.of(part.range) == RangeKind.GROUND)
+                .flatMap(part -> part.damaged.spans().stream()
+                        .filter(part.span::overlaps)
+                        .map(part.span::intersect))
                 .forEach(each -> cuts.addAll(List.of(each.start(), each.end())));
         Key start = span.start();
         Part previous = null;
@@ -116,7 +127,7 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
         }
     }
 
-    /** The parts that have the key, best first. */
+    /** The parts that have the key, best first. Those that have it in a bad block come last. */
     private static List<Part> rank(List<Part> parts, Key key) {
         Map<Long, List<Part>> byRange = parts.stream()
                 .filter(part -> part.span.contains(key))
@@ -125,6 +136,7 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
         return byRange.values().stream()
                 .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
                 .flatMap(List::stream)
+                .sorted(Comparator.comparing(part -> part.damaged.contains(key)))
                 .toList();
     }
 

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
@@ -24,20 +28,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Compares the homes with the ground, and mends what differs. It takes the names in passes, a stretch of the home keys
  * at a time, so that its memory is bounded; each pass reads all the ground.
  */
 final class Reconciler {
-    private static final int BATCH = 1000;
+    private static final int BATCH_BYTES = 128 << 10;
     private static final Comparator<Evidence> BY_NAME =
             Comparator.comparing(Evidence::getName, ByteString.unsignedLexicographicalComparator());
 
@@ -65,53 +70,108 @@ final class Reconciler {
 
     /**
      * Counts the items on which homes and ground disagree, and changes nothing. Writes may go on: an item counts only
-     * if its home says the same before and after the ground is read.
+     * if it looks just the same when all is read a second time.
      */
     CompletableFuture<Long> audit() {
         long[] count = {0};
-        return eachPass(homes -> judge(homes).thenCompose(suspects -> {
-                    if (suspects.isEmpty()) {
-                        return completedFuture(null);
-                    }
-                    List<Evidence> again = new ArrayList<>();
-                    return scan(homes, homes, again, new TreeMap<>()).thenRun(() -> {
-                        Map<ByteString, Evidence> rows = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
-                        again.forEach(row -> rows.put(row.getName(), row));
-                        count[0] += suspects.stream()
-                                .filter(suspect -> suspect.homeVersion == versionOf(rows.get(suspect.name)))
-                                .count();
-                    });
-                }))
+        return eachPass(homes -> disagreements(homes)
+                        .thenCompose(first -> first.isEmpty()
+                                ? completedFuture(null)
+                                : disagreements(homes)
+                                        .thenAccept(second -> count[0] +=
+                                                Sets.intersection(first, second).size())))
                 .thenApply(_ -> count[0]);
     }
 
-    /** Every home must be held. {@code mended} is told of each item that is changed. */
+    private CompletableFuture<Set<Set<Evidence>>> disagreements(Span homes) {
+        // Notes are forgotten in time, so they are left out.
+        return judge(homes)
+                .thenApply(suspects -> suspects.stream()
+                        .filter(suspect -> suspect.verdict.changesAnything())
+                        .map(suspect -> suspect.evidence.stream()
+                                .filter(each ->
+                                        each.getKind() == Evidence.Kind.HOME || each.getKind() == Evidence.Kind.ITEM)
+                                .collect(toSet()))
+                        .collect(toSet()));
+    }
+
+    /** Every home must be held. {@code mended} is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(BiConsumer<ItemName, Verdict.Harm> mended) {
         return eachPass(homes -> judge(homes).thenCompose(suspects -> {
-            List<Change> departures = new ArrayList<>();
-            List<Place> rows = new ArrayList<>();
-            for (Suspect suspect : suspects) {
-                departures.addAll(suspect.verdict.departures());
-                Optional.ofNullable(suspect.verdict.row()).ifPresent(rows::add);
-                mended.accept(ItemName.of(suspect.name), suspect.verdict.harm());
-            }
-            return send(
-                            Span.GROUND,
-                            departures,
-                            StepService::keyOf,
-                            batch -> RecoveryRequest.newBuilder()
-                                    .setDepart(StepRequest.newBuilder().addAllSteps(batch)))
-                    .thenCompose(_ -> send(
-                            homes,
-                            rows,
-                            row -> ItemName.of(row.getName()).homeKey(),
-                            batch -> RecoveryRequest.newBuilder()
-                                    .setMend(HomeMend.newBuilder().addAllRows(batch))));
+            List<ByteString> harmed = suspects.stream()
+                    .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
+                    .map(Suspect::name)
+                    .toList();
+            return Rescue.search(session, harmed).thenCompose(found -> mend(homes, suspects, found, mended));
         }));
     }
 
-    /** @param homeVersion 0 if the home has no row for the name */
-    private record Suspect(ByteString name, long homeVersion, Verdict verdict) {}
+    private CompletableFuture<Void> mend(
+            Span homes,
+            List<Suspect> suspects,
+            Map<ByteString, Change> found,
+            BiConsumer<ItemName, Verdict.Harm> mended) {
+        List<Change> arrivals = new ArrayList<>();
+        List<Change> departures = new ArrayList<>();
+        List<Place> rows = new ArrayList<>();
+        for (Suspect suspect : suspects) {
+            Verdict verdict = suspect.verdict;
+            Verdict.Harm harm = verdict.harm();
+            Change rescued = found.get(suspect.name());
+            if (rescued != null && rescued.getVersion() >= verdict.wanted()) {
+                boolean older = suspect.evidence.stream().anyMatch(each -> each.getVersion() > rescued.getVersion());
+                harm = older ? Verdict.Harm.SET_BACK : Verdict.Harm.NONE;
+                // Under its own version, the ground would take it for a step that comes late.
+                highestVersion = Math.max(highestVersion, session.clock()) + 1;
+                arrivals.add(rescued.toBuilder().setVersion(highestVersion).build());
+                verdict = Verdict.of(
+                        Stream.concat(suspect.evidence.stream(), Stream.of(evidenceOf(arrivals.getLast())))
+                                .toList(),
+                        suspect.homeMark,
+                        revived);
+            }
+            departures.addAll(verdict.departures());
+            Optional.ofNullable(verdict.row()).ifPresent(rows::add);
+            mended.accept(ItemName.of(suspect.name()), harm);
+        }
+        return step(arrivals)
+                .thenCompose(_ -> step(departures))
+                .thenCompose(_ -> send(
+                        homes,
+                        rows,
+                        row -> ItemName.of(row.getName()).homeKey(),
+                        batch -> RecoveryRequest.newBuilder()
+                                .setMend(HomeMend.newBuilder().addAllRows(batch))));
+    }
+
+    private static Evidence evidenceOf(Change arrival) {
+        byte[] attributes = arrival.getAttributes().toByteArray();
+        return Evidence.newBuilder()
+                .setKind(Evidence.Kind.ITEM)
+                .setName(arrival.getName())
+                .setVersion(arrival.getVersion())
+                .setCell(arrival.getCell())
+                .setLat(arrival.getLat())
+                .setLon(arrival.getLon())
+                .setDeadlineMs(Attributes.deadline(attributes, 0, attributes.length))
+                .build();
+    }
+
+    private CompletableFuture<Void> step(List<Change> steps) {
+        return send(
+                Span.GROUND,
+                steps,
+                StepService::keyOf,
+                batch -> RecoveryRequest.newBuilder()
+                        .setSteps(StepRequest.newBuilder().addAllSteps(batch)));
+    }
+
+    /** An item that something must be done or said about. */
+    private record Suspect(List<Evidence> evidence, long homeMark, Verdict verdict) {
+        ByteString name() {
+            return evidence.getFirst().getName();
+        }
+    }
 
     private CompletableFuture<Void> eachPass(Function<Span, CompletableFuture<?>> pass) {
         return session.inTurn(passes.iterator(), homes -> {
@@ -139,17 +199,12 @@ final class Reconciler {
                         Key home = ItemName.of(first.getName()).homeKey();
                         long mark = requireNonNull(marks.floorEntry(home)).getValue();
                         Verdict verdict = Verdict.of(all.subList(from, to), mark, revived);
-                        if (verdict.changesAnything()) {
-                            // The sort is stable, so a home's row comes first.
-                            suspects.add(new Suspect(first.getName(), versionOf(first), verdict));
+                        if (verdict.changesAnything() || verdict.harm() != Verdict.Harm.NONE) {
+                            suspects.add(new Suspect(List.copyOf(all.subList(from, to)), mark, verdict));
                         }
                     }
                     return suspects;
                 });
-    }
-
-    private static long versionOf(@Nullable Evidence row) {
-        return row != null && row.getKind() == Evidence.Kind.HOME ? row.getVersion() : 0;
     }
 
     /** Notes in {@code marks}, at the key where each page begins, the mark of the range that it came from. */
@@ -165,6 +220,7 @@ final class Reconciler {
                         Key next = Wire.key(page.getNext());
                         found.addAll(page.getEvidenceList());
                         marks.put(rest.start(), page.getMark());
+                        highestVersion = Math.max(highestVersion, page.getMark());
                         if (!page.getAfterName().isEmpty()) {
                             resumeAfter.put(next, page.getAfterName());
                         }
@@ -174,7 +230,7 @@ final class Reconciler {
     }
 
     /** Gets each entry to the leader of its key, in batches. */
-    private <T> CompletableFuture<Void> send(
+    private <T extends MessageLite> CompletableFuture<Void> send(
             Span span, List<T> entries, Function<T, Key> keyOf, Function<List<T>, RecoveryRequest.Builder> request) {
         TreeMap<Key, List<T>> byKey = entries.stream().collect(groupingBy(keyOf, TreeMap::new, toList()));
         return session.walk(span, rest -> {
@@ -182,13 +238,24 @@ final class Reconciler {
             if (left.isEmpty()) {
                 return completedFuture(rest.end());
             }
-            List<Key> keys = left.keySet().stream().limit(BATCH + 1).toList();
-            Key end = keys.size() > BATCH ? keys.getLast() : rest.end();
-            List<T> batch = byKey.subMap(rest.start(), end).values().stream()
-                    .flatMap(List::stream)
-                    .toList();
-            return session.askLeader(keys.getFirst(), request.apply(batch))
+            Key end = endOfBatch(left, rest.end());
+            List<T> batch =
+                    left.headMap(end).values().stream().flatMap(List::stream).toList();
+            return session.askLeader(left.firstKey(), request.apply(batch))
                     .thenApply(reply -> Key.min(end, Wire.key(reply.getNext())));
         });
+    }
+
+    private static <T extends MessageLite> Key endOfBatch(SortedMap<Key, List<T>> entries, Key end) {
+        long bytes = 0;
+        for (Map.Entry<Key, List<T>> entry : entries.entrySet()) {
+            if (bytes > BATCH_BYTES) {
+                return entry.getKey();
+            }
+            bytes += entry.getValue().stream()
+                    .mapToLong(MessageLite::getSerializedSize)
+                    .sum();
+        }
+        return end;
     }
 }

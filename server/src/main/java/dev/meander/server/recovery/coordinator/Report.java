@@ -10,6 +10,7 @@ import com.google.common.collect.Multiset;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Set;
@@ -86,7 +87,7 @@ final class Report {
                         copy.getFolder(),
                         copy.getItems(),
                         copy.getLastIndex(),
-                        copy.getDamaged()))
+                        copy.getDamagedList().stream().map(Wire::span).anyMatch(revival.span()::overlaps)))
                 .toList();
         return new Findings.LostRange(
                 range.getId(), RangeKind.of(revival.span().start()), revival.span(), missing, copies);

@@ -32,6 +32,9 @@ import java.util.function.Function;
 final class Session {
     static final long SECOND = 1_000_000_000L;
 
+    /** Long enough to read all that a server holds. */
+    static final long DISK_NANOS = 300 * SECOND;
+
     private static final long RETRY_NANOS = SECOND / 20;
     /** Long enough to read or write the largest range. */
     private static final long CALL_NANOS = 30 * SECOND;
@@ -71,6 +74,15 @@ final class Session {
         addresses.put(node, address);
     }
 
+    /** The nodes that have answered, and have not been given up since. */
+    List<Long> answering() {
+        return map.servers().stream()
+                .filter(server -> server.getState() != Server.State.GONE)
+                .map(Server::getId)
+                .filter(addresses::containsKey)
+                .toList();
+    }
+
     String nameOf(long node) {
         Server server = map.server(node);
         return server == null ? "an unknown server" : server.getName();
@@ -97,10 +109,11 @@ final class Session {
 
     /** A request that only this server can serve. One that was lost on the way is sent once more. */
     CompletableFuture<RecoveryReply> ask(long node, RecoveryRequest.Builder request) {
-        return call(node, message(request), CALL_NANOS)
+        long timeoutNanos = request.hasSearch() ? DISK_NANOS : CALL_NANOS;
+        return call(node, message(request), timeoutNanos)
                 .thenCompose(reply -> reply.getCall() != 0
                         ? completedFuture(reply)
-                        : sleep(SECOND).thenCompose(_ -> call(node, message(request), CALL_NANOS)))
+                        : sleep(SECOND).thenCompose(_ -> call(node, message(request), timeoutNanos)))
                 .thenApply(reply -> {
                     if (reply.hasFailure()) {
                         throw failed(node, reply.getFailure());

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * interrupted comes to the same verdict.
  *
  * @param departures remove the rows that lose; to be taken before the home is changed
- * @param row what the home must say instead, with the cell {@link HomeRow#NOWHERE} for no item; null if it is right
+ * @param row what the home must say instead, with the cell {@link HomeRow#NOWHERE} for no item;  null if it is right
+ * @param wanted unless the harm is none: the lowest version that would be better than what is left
  */
-record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
-    /** What became of the last write that the home knew of. */
+record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wanted) {
+    /** What became of the last write that the home or a note knew of. */
     enum Harm {
         NONE,
         /** Only an older version is left. */
@@ -29,6 +30,7 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
         LOST
     }
 
+    /** False also for an item that only a note remembers. */
     boolean changesAnything() {
         return row != null || !departures.isEmpty();
     }
@@ -47,7 +49,7 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
                 .toList();
         long latest = evidence.stream().mapToLong(Evidence::getVersion).max().orElseThrow();
         if (home != null && home.hasPending() && home.getVersion() == latest && canFinish(home.getPending(), items)) {
-            return new Verdict(clearWayFor(home.getPending(), items), null, Harm.NONE);
+            return new Verdict(clearWayFor(home.getPending(), items), null, Harm.NONE, 0);
         }
         Evidence note = newest(evidence, Evidence.Kind.DELETED);
         long deleted = note == null ? 0 : note.getVersion();
@@ -55,7 +57,7 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
         if (home != null && !listed) {
             deleted = Math.max(deleted, home.getVersion());
         }
-        if (!listed && best != null && revived.contains(name.groundKey(best.getCell()))) {
+        if (!listed && (best == null || revived.contains(name.groundKey(best.getCell())))) {
             // A home knows every version up to its mark. If it has no such item, the ground has missed a delete.
             deleted = Math.max(deleted, homeMark + 1);
         }
@@ -70,19 +72,21 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm) {
                 .setVersion(winner == null ? latest : winner.getVersion())
                 .setDeadlineMs(winner == null ? 0 : winner.getDeadlineMs())
                 .build();
-        if (home == null || !listed) {
-            boolean right = winner == null && (home == null || !home.hasPending());
-            return new Verdict(departures, right ? null : row, Harm.NONE);
-        }
-        boolean right = !home.hasPending() && home.getCell() == row.getCell() && home.getVersion() == row.getVersion();
+        boolean right = home == null
+                ? winner == null
+                : !home.hasPending()
+                        && home.getCell() == row.getCell()
+                        && (winner == null || home.getVersion() == row.getVersion());
         // If the home has gone back and the ground has not, it is the home that has missed a delete.
-        boolean deletedSince = deleted >= home.getVersion()
-                || (latest == home.getVersion()
+        boolean deletedSince = deleted >= latest
+                || (home != null
+                        && latest == home.getVersion()
                         && revived.contains(name.homeKey())
                         && !revived.contains(name.groundKey(home.getCell())));
-        boolean missing = winner == null ? !deletedSince : winner.getVersion() < latest;
-        return new Verdict(
-                departures, right ? null : row, !missing ? Harm.NONE : winner == null ? Harm.LOST : Harm.SET_BACK);
+        Harm harm = winner == null
+                ? deletedSince ? Harm.NONE : Harm.LOST
+                : winner.getVersion() < latest ? Harm.SET_BACK : Harm.NONE;
+        return new Verdict(departures, right ? null : row, harm, winner == null ? deleted : winner.getVersion() + 1);
     }
 
     /** A patch is only part of an item. It needs the rest where it starts, unless it has arrived. */

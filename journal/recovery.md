@@ -1,0 +1,59 @@
+# Recovery from a lost majority
+
+## The problem
+
+With two of a range's three disks gone, nothing could bring it back. Homes are hashed, so the damage was not local: a share of all
+writes failed in every city, and no export could finish. Set-aside folders were kept, and nothing could read them. None of the seeds
+reached this, because they waited for full replication before each fault to a disk.
+
+## Decisions
+
+**A coordinator that keeps nothing, outside the servers.** The control range may be among the lost, and with it the only place that
+could remember a recovery's progress. So every step follows from what the servers hold, as the steps of a move follow from its
+descriptor. Sealed replicas stay leaderless and held ranges stay held, so the next run finds what is left to do. It runs on `Loop` and
+`Network`, so the simulator runs the code that ships.
+
+**New ranges, and not a forced change of members.** The usual way is to rewrite the survivor's configuration in place. That covers one
+case of five. The best copy may be in a folder; it may predate a split, so that it is best for only part of its span; there may be none;
+or it may be on a disk that its peers refuse to talk to. Founding a new range from rows covers them all with one path, and the old
+group's messages cannot reach a new id. Generations get an epoch, so that a cut-off majority that goes on splitting never overtakes it.
+
+**The whole log counts.** After a restart, up to `checkpoint.ms` of acknowledged writes are only in the log, among them splits and merges.
+`Rebuild` replays them through the ordinary states in memory. Copies of one range are ranked as Raft ranks logs. Ranking by generation
+would be wrong there: a deposed leader's log can end in a split that never committed.
+
+**Three voters from the start.** The first plan was one voter, grown by the planner as a new cluster's ranges are. But three servers that
+lose one for good while restarting could then never serve again, although two of three serve on any other day. The third seat now
+goes to a disk that is gone, which repair treats like any other.
+
+**Old disks are set aside, and read from there.** In a restore from snapshots all disks but the newest are proven old, yet each may hold
+the best copy of something. Making peers forget their sightings would also have woken those disks' other replicas, with votes and
+entries missing. Giving them up and reading their folders needs no exception in the rollback detector.
+
+**Writes stop while homes and ground are compared.** The alternative was to mend online, with a compare-and-set on each home row. A
+busy item would fail that for ever, and an item created and deleted between the two reads would come back. The read-only audit does run online: it
+reads twice, and counts only what looks the same both times. Its first version compared only the home's version, which is fooled by a
+move that is still pending.
+
+**A home's mark tells a missed delete from a missed insert.** Ground has an item and its home has none: which of them went back? A home's
+versions only rise, so it has known every version up to its mark. This is why the mark is raised only after the last row is mended, and
+why a home with a bad block is not used at all.
+
+## Wrong guesses
+
+- *A jump in the generation harms nothing.* A replica's id ends in the low 23 bits of the generation at which it joined. When an old range
+  absorbed a recovered one, those bits went back, and servers refused the new replica as one that they had already removed. 2 of the first
+  12 runs under load hung in a move. A merge now takes the higher epoch and the higher count separately.
+- *The best copy of each range is the best that can be done.* On six real servers with a million items, restored from snapshots between
+  which 20,000 had moved, 3,384 items vanished: gone from the newer copy of their old range, and not yet in the older copy of their new
+  one. They had been saved long before any snapshot. Searching the other folders for them is `Rescue`. RESCUED
+- *Telling a given-up server when it next speaks is enough.* Two paused replicas hear from each other a round trip after they wake, and
+  from anybody else only after dialling again. In the simulator they renewed their leases. A server that has stood still for as long as a
+  survey takes now asks for its own record first.
+
+## Left out
+
+- Two servers that are cut off together cannot be fenced: to them it looks like the death of the third. Leases from a wider quorum
+  would close that, at the price of ranges that stop when a majority of the cluster does.
+- The comparison sends every name to the coordinator, and reads all the ground once a pass. Digests by bucket would spare most of that
+  when little differs. It has been run with a million items only.

@@ -1,0 +1,126 @@
+package dev.meander.server.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.ground.GroundRows;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.range.SavedState;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for items by name all over one set-aside folder: in its rows, and in the steps that only its log has. */
+final class SetAsideSearch implements Disk.RowReader {
+    private static final int PAGE_BYTES = 4 << 20;
+
+    private final Set<ByteString> names = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+    private final Key from;
+    /** The finds at the lowest keys, as the steps that would put them back. */
+    private final TreeMap<Key, List<Change>> found = new TreeMap<>();
+
+    private Key end = Span.GROUND.end();
+    private long bytes;
+
+    private SetAsideSearch(RecoveryRequest request) {
+        names.addAll(request.getSearch().getNamesList());
+        from = Wire.key(request.getKey());
+    }
+
+    /** Gives one page. Folders are taken in order of name, and one that cannot be read is passed over. */
+    static void run(
+            RecoveryRequest request,
+            SetAside setAside,
+            Function<Disk.Recovered, SavedState> parse,
+            long cluster,
+            Consumer<RecoveryReply.Builder> done) {
+        setAside.list(listing -> {
+            NavigableMap<String, Disk.Recovered> folders = new TreeMap<>(listing.folders());
+            String folder = folders.ceilingKey(request.getSearch().getFolder());
+            if (folder == null) {
+                done.accept(RecoveryReply.newBuilder());
+                return;
+            }
+            SetAsideSearch search = new SetAsideSearch(request);
+            SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
+            Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
+            if (saved.node().getCluster() == cluster) {
+                saved.replicas().forEach(search::addLog);
+                setAside.read(folder, new Span(search.from, Span.GROUND.end()), search, answer, _ -> answer.run());
+            } else {
+                answer.run();
+            }
+        });
+    }
+
+    private void addLog(ReplicaRecord record) {
+        for (Command command : new Tail(record, _ -> null).commands()) {
+            command.getSteps().getStepsList().stream()
+                    .filter(step -> step.getArrive() && !step.hasPatch() && names.contains(step.getName()))
+                    .forEach(step ->
+                            add(step.toBuilder().clearOrigin().clearFresh().build()));
+        }
+    }
+
+    @Override
+    public boolean salvages() {
+        return true;
+    }
+
+    @Override
+    public void row(Key key, byte[] name, byte[] value) {
+        if (names.contains(UnsafeByteOperations.unsafeWrap(name))) {
+            add(GroundRows.arrival(key.cell(), new ItemName(name), value));
+        }
+    }
+
+    private void add(Change arrival) {
+        Key key = StepService.keyOf(arrival);
+        if (key.isBefore(from) || !key.isBefore(end)) {
+            return;
+        }
+        List<Change> here = found.computeIfAbsent(key, _ -> new ArrayList<>());
+        Predicate<Change> sameItem = other -> other.getName().equals(arrival.getName());
+        if (here.stream().filter(sameItem).allMatch(other -> other.getVersion() < arrival.getVersion())) {
+            bytes -= size(here);
+            here.removeIf(sameItem);
+            here.add(arrival);
+            bytes += size(here);
+        }
+        while (bytes > PAGE_BYTES && found.size() > 1) {
+            end = found.lastKey();
+            bytes -= size(requireNonNull(found.remove(end)));
+        }
+    }
+
+    private static long size(List<Change> changes) {
+        return changes.stream().mapToLong(Change::getSerializedSize).sum();
+    }
+
+    private RecoveryReply.Builder page(String folder, @Nullable String nextFolder) {
+        RecoveryReply.Builder page = RecoveryReply.newBuilder().addAllFound(Iterables.concat(found.values()));
+        return end.equals(Span.GROUND.end())
+                ? page.setNextFolder(requireNonNullElse(nextFolder, ""))
+                : page.setNextFolder(folder).setNext(Wire.of(end));
+    }
+}
