@@ -21,6 +21,8 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the real storage code on a {@link VolatileVolume}, and stops it at any step by a kill, a failed sync or a loss
@@ -60,13 +62,39 @@ class PowerLossTest {
                 } else {
                     volume.stopAfter(steps);
                 }
-                live(dir, volume);
+                live(dir, volume, 0.25);
                 if (random.nextBoolean()) {
                     volume.losePower();
                 }
             }
         }
         assertThat(doubtfulTails).isPositive();
+    }
+
+    /** A killed process leaves changes in the page cache, which the next one sees and must not take for safe. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void whatRecoveryFindsInThePageCacheIsMadeDurable(int appendsAfterRecovery) throws IOException {
+        for (int steps = 0; steps < 60; steps++) {
+            Path root = Files.createDirectory(temp.toRealPath().resolve("volume-" + steps));
+            VolatileVolume volume = new VolatileVolume(root, random);
+            Path dir = new WatchedFileSystem(volume).watch(root.resolve("server"));
+            acknowledged = 0;
+            checkpointed = 0;
+            volume.stopAfter(steps);
+            live(dir, volume, 0);
+            volume.stopAfter(Long.MAX_VALUE);
+            try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                check(driver);
+                for (int i = 0; i < appendsAfterRecovery; i++) {
+                    driver.append(value(++acknowledged));
+                }
+            }
+            volume.losePower(0);
+            try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                check(driver);
+            }
+        }
     }
 
     @Test
@@ -110,13 +138,13 @@ class PowerLossTest {
         }
     }
 
-    private void live(Path dir, VolatileVolume volume) throws IOException {
+    private void live(Path dir, VolatileVolume volume, double checkpointChance) throws IOException {
         try (Driver driver = new Driver(dir, Driver.SMALL)) {
             long retired = check(driver);
             for (long number = acknowledged + 1; ; number++) {
                 driver.append(value(number));
                 acknowledged = number;
-                if (random.nextInt(4) == 0) {
+                if (random.nextDouble() < checkpointChance) {
                     checkpoint(driver, retired, number);
                     retired = number;
                 }

@@ -68,8 +68,13 @@ final class VolatileVolume {
 
     /** No file may be open. Leaves the real folder as the volume would be found afterwards. */
     synchronized void losePower() throws IOException {
+        losePower(new double[] {0, 0.5, 0.9}[random.nextInt(3)]);
+    }
+
+    /** Each unsynced change is there with this chance. */
+    synchronized void losePower(double chance) throws IOException {
         MoreFiles.deleteDirectoryContents(root, RecursiveDeleteOption.ALLOW_INSECURE);
-        restore(top, root, new double[] {0, 0.5, 0.9}[random.nextInt(3)]);
+        restore(top, root, chance);
         top = (Folder) load(root);
     }
 
