@@ -67,7 +67,7 @@ final class Jvm {
                 .filter(process -> process.info().commandLine().orElse("").contains(MARK + mark + " "));
     }
 
-    /** Half the machine goes to heaps; RocksDB, the page cache and clients need the rest. */
+    /** Half the machine goes to heaps; the page cache and clients need the rest. */
     static String heapFlag(int sharers) {
         long machine =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();

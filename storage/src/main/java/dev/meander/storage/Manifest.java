@@ -38,7 +38,7 @@ final class Manifest {
     private static final int RECORD_HEADER_BYTES = 12;
     private static final int DELETED = -1;
 
-    /** The files are written anew once they are this much, plus {@link #SLACK_BYTES}, larger than their first frame. */
+    /** The files are written anew once they are this many times the size of the records, plus {@link #SLACK_BYTES}. */
     private static final int GROWTH = 4;
 
     private static final long SLACK_BYTES = 256 << 10;
@@ -50,14 +50,17 @@ final class Manifest {
     private final SortedMap<Long, byte[]> records;
     private Commit latest;
 
-    /** How much more may be appended. None at first and after a failure, when the files' ends are unknown. */
-    private long roomBytes;
+    private long recordBytes;
+
+    /** Of each file. Unknown at first and after a failure, when nothing may be appended. */
+    private long fileBytes = Long.MAX_VALUE;
 
     /** Goes on from these contents. Its first write replaces whatever files there are. */
     Manifest(Path data, Contents contents) {
         this.dir = data.resolve(FOLDER);
         this.records = new TreeMap<>(contents.records);
         this.latest = contents.commit;
+        this.recordBytes = records.values().stream().mapToLong(Manifest::bytes).sum();
     }
 
     /** Makes the manifest of a folder that has none yet, or only part of one. */
@@ -88,23 +91,30 @@ final class Manifest {
 
     /** Atomic and durable. An empty value deletes its record. May be repeated after a failure. */
     void write(Commit commit, Map<Long, Optional<byte[]>> changed) throws IOException {
-        changed.forEach((id, value) -> records.compute(id, (_, _) -> value.orElse(null)));
-        long room = roomBytes;
-        roomBytes = 0;
-        if (room > 0) {
+        changed.forEach((id, value) -> {
+            byte[] old = value.isPresent() ? records.put(id, value.get()) : records.remove(id);
+            recordBytes += bytes(value.orElse(null)) - bytes(old);
+        });
+        long before = fileBytes;
+        fileBytes = Long.MAX_VALUE;
+        if (before < GROWTH * recordBytes + SLACK_BYTES) {
             byte[] frame = encode(commit, changed);
             for (String copy : COPIES) {
                 Sync.write(dir.resolve(copy), frame, WRITE, APPEND);
             }
-            roomBytes = room - frame.length;
+            fileBytes = before + frame.length;
         } else {
             byte[] frame = encode(commit, Maps.transformValues(records, Optional::of));
             for (String copy : COPIES) {
                 Sync.replace(dir.resolve(copy), frame);
             }
-            roomBytes = (GROWTH - 1L) * frame.length + SLACK_BYTES;
+            fileBytes = frame.length;
         }
         latest = commit;
+    }
+
+    private static long bytes(byte @Nullable [] record) {
+        return record == null ? 0 : RECORD_HEADER_BYTES + record.length;
     }
 
     private static byte[] encode(Commit commit, Map<Long, Optional<byte[]>> records) {

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Spreads one merge of runs over time. At full speed it takes enough of the memory's and the disk's bandwidth to slow
- * the loop by a third, and replicas of the same ranges merge at the same moment. It hurries only if it falls behind.
+ * the loop by a third. It hurries only if it falls behind.
  */
 final class MergePace {
     private static final int REST_PER_WORK = 4;

@@ -53,7 +53,7 @@ final class Store {
         this.space = space;
         this.reporter = reporter;
         this.workers = workers;
-        this.sweep = new Sweep(runs, leastSliceBytes, new SplittableRandom());
+        this.sweep = new Sweep(runs, leastSliceBytes, new SplittableRandom(), System.nanoTime());
     }
 
     long storedBytes() {
@@ -125,10 +125,10 @@ final class Store {
         if (System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        if (sweep.isDue(runs) && space.fits(0)) {
+        if (sweep.isDue(runs, System.nanoTime()) && space.fits(0)) {
             Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
             commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
-            sweep.begun();
+            sweep.begun(System.nanoTime());
         }
         List<Merge> due = Merge.due(runs, this::isBeingMerged);
         if (!merging.containsKey(Run.SLICE)) {
@@ -150,8 +150,7 @@ final class Store {
 
     private void start(Merge merge) {
         long id = files.newId();
-        // Runs pile up only behind a merge of the checkpoints' own.
-        MergePace pace = new MergePace(merge.level() == 1 ? 2 * Merge.WIDTH : Integer.MAX_VALUE, System.nanoTime());
+        MergePace pace = new MergePace(spareRuns(merge), System.nanoTime());
         merging.put(merge.level(), new Merging(merge, pace));
         files.hold(merge.inputs());
         List<Run> result = new ArrayList<>();
@@ -160,6 +159,9 @@ final class Store {
         workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
             merging.remove(merge.level());
             for (Run run : result) {
+                if (merge.level() == Run.SLICE) {
+                    sweep.swept(merge, System.nanoTime());
+                }
                 Runs next = merge.level() == Run.SLICE
                         ? runs.inserting(Sweep.top(runs), run)
                         : runs.replacing(merge.inputs(), run);
@@ -170,6 +172,14 @@ final class Store {
             nextMergeNanos = System.nanoTime() + (hadRoom ? 0 : PAUSE_WHEN_FULL_NANOS);
             startMerges();
         });
+    }
+
+    /** How many runs may be added before the merge hurries. They pile up only behind one of the checkpoints' own. */
+    private int spareRuns(Merge merge) {
+        if (merge.level() == Run.SLICE && sweep.isBehind(runs)) {
+            return 0;
+        }
+        return merge.level() == 1 ? 2 * Merge.WIDTH : Integer.MAX_VALUE;
     }
 
     private void rest(MergePace pace, long readBytes) {

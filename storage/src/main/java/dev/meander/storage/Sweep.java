@@ -25,7 +25,16 @@ final class Sweep {
     private static final double MOST_SHARE = 0.35;
 
     private static final int SLICES = 32;
+
+    /** The old runs go only at the end, so a sweep must read this much faster than checkpoints add to them. */
+    private static final int LEAD = 12;
+
     private static final long MOST_SLICE_BYTES = 256 << 20;
+
+    /** Sweeps that may find little are this far apart, and take at most a share of the time. */
+    private static final long LEAST_PAUSE_NANOS = 30_000_000_000L;
+
+    private static final int PAUSE_PER_WORK = 10;
 
     private final RandomGenerator random;
     private final long leastSliceBytes;
@@ -35,9 +44,14 @@ final class Sweep {
     private long liveBytes = Long.MAX_VALUE;
 
     private long liveBytesWhenBegun;
+    private long sweptBytes;
+    private long begunNanos;
+    private long pauseEndNanos;
     private boolean demanded;
 
-    Sweep(Runs runs, long leastSliceBytes, RandomGenerator random) {
+    Sweep(Runs runs, long leastSliceBytes, RandomGenerator random, long nowNanos) {
+        this.begunNanos = nowNanos;
+        this.pauseEndNanos = nowNanos;
         this.random = random;
         this.leastSliceBytes = leastSliceBytes;
         this.share = random.nextDouble(LEAST_SHARE, MOST_SHARE);
@@ -62,20 +76,39 @@ final class Sweep {
         demanded = true;
     }
 
-    boolean isDue(Runs runs) {
+    boolean isDue(Runs runs, long nowNanos) {
         if (position(runs).isBefore(Key.END)) {
             return false;
         }
-        // The estimate leaves out notes and receipts. The second bound keeps them from being swept over and over.
-        long added = runs.between(top(runs), runs.list().size()).bytes();
-        long dead = Math.min(runs.bytes() - liveBytes, added + Math.max(0, liveBytesWhenBegun - liveBytes));
+        long dead = runs.bytes() - liveBytes;
+        // The estimate leaves out notes and receipts, which must not be swept over and over as if they were dead.
+        if (nowNanos - pauseEndNanos < 0 || top(runs) == runs.list().size()) {
+            dead = Math.min(dead, added(runs) + Math.max(0, liveBytesWhenBegun - liveBytes));
+        }
         return demanded || dead >= Math.max(leastSliceBytes / 4.0, share * (runs.bytes() - dead));
     }
 
-    void begun() {
+    void begun(long nowNanos) {
+        begunNanos = nowNanos;
         demanded = false;
+        sweptBytes = 0;
         share = random.nextDouble(LEAST_SHARE, MOST_SHARE);
         liveBytesWhenBegun = liveBytes == Long.MAX_VALUE ? liveBytesWhenBegun : liveBytes;
+    }
+
+    void swept(Merge slice, long nowNanos) {
+        pauseEndNanos = nowNanos + Math.max(LEAST_PAUSE_NANOS, PAUSE_PER_WORK * (nowNanos - begunNanos));
+        sweptBytes += slice.bytes();
+    }
+
+    /** Whether its next slice should go at full speed. */
+    boolean isBehind(Runs runs) {
+        return sweptBytes < LEAD * added(runs);
+    }
+
+    /** Since the last sweep began. */
+    private static long added(Runs runs) {
+        return runs.between(top(runs), runs.list().size()).bytes();
     }
 
     /** Empty between sweeps, and while a bad block in the way has yet to be erased. */

@@ -198,6 +198,18 @@ class FileDiskTest {
     }
 
     @Test
+    void theManifestShrinksWithItsRecords() throws IOException {
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            for (int bytes : new int[] {4 << 20, 4 << 20, 10}) {
+                Changes changes = new Changes();
+                changes.putRecord(1, new byte[bytes]);
+                driver.checkpoint(changes);
+            }
+        }
+        assertThat(dir.resolve("data/manifest/a")).hasSize(Sector.PAGE_BYTES);
+    }
+
+    @Test
     void aFolderInUseIsRefused() throws IOException {
         try (Driver driver = new Driver(dir, Driver.SMALL)) {
             assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).hasMessageContaining("in use");

@@ -1,0 +1,71 @@
+package dev.meander.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SweepTest {
+    private static final long MINUTE_NANOS = 60_000_000_000L;
+
+    @TempDir
+    Path dir;
+
+    private final List<Run> written = new ArrayList<>();
+
+    @AfterEach
+    void close() throws IOException {
+        new Runs(written).close();
+    }
+
+    @Test
+    void serversWithTheSameRowsBeginAtDifferentMoments() throws IOException {
+        Runs runs = new Runs(List.of(run(0, 1000)));
+        SplittableRandom random = new SplittableRandom(1);
+        List<Integer> livePercents = IntStream.range(0, 20)
+                .mapToObj(server -> {
+                    Sweep sweep = new Sweep(runs, 1000, random.split(), 0);
+                    int percent = 100;
+                    do {
+                        sweep.estimateLive(runs.bytes() * --percent / 100);
+                    } while (!sweep.isDue(runs, 0));
+                    return percent;
+                })
+                .distinct()
+                .toList();
+        assertThat(livePercents).hasSizeGreaterThan(5).allMatch(percent -> percent >= 74 && percent <= 84);
+    }
+
+    @Test
+    void rowsThatTheEstimateLeavesOutAreSweptAgainOnlyAfterAChangeAndAPause() throws IOException {
+        Runs swept = new Runs(List.of(run(Run.SLICE, 1000)));
+        Sweep sweep = new Sweep(swept, 1000, new SplittableRandom(1), 0);
+        sweep.estimateLive(0);
+        sweep.begun(0);
+        sweep.swept(Merge.of(swept, 0, 1, Span.ALL, Run.SLICE), 1000);
+        assertThat(sweep.isDue(swept, 100 * MINUTE_NANOS)).isFalse();
+
+        Runs changed = swept.inserting(1, run(0, 1));
+        assertThat(sweep.isDue(changed, MINUTE_NANOS / 10)).isFalse();
+        assertThat(sweep.isDue(changed, MINUTE_NANOS)).isTrue();
+    }
+
+    private Run run(int level, int rows) throws IOException {
+        Changes changes = new Changes();
+        IntStream.range(0, rows).forEach(cell -> changes.putRow(new Key(cell, 0), new byte[1], new byte[100]));
+        try (RunWriter out = new RunWriter(dir, written.size(), RunWriter.newBuffer())) {
+            NetChanges.of(changes).writeRows(out);
+            written.add(out.finish(level, level == Run.SLICE ? List.of(Span.ALL) : List.of()));
+        }
+        return written.getLast();
+    }
+}
