@@ -4,6 +4,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.raft.Raft;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -18,20 +19,27 @@ import java.util.stream.Stream;
  * <p>None of this is saved. Every read checks the blocks again, so after a restart the damage is found anew.
  */
 final class Quarantine {
-    private final SpanSet lost = new SpanSet();
+    /** Replaced and never changed, since query threads read it. */
+    private volatile SpanSet lost = new SpanSet();
 
     void add(Span span) {
-        lost.add(span);
+        change(next -> next.add(span));
     }
 
     /** The next checkpoint erases the span's rows, bad blocks and all. */
     void erased(Span span) {
-        lost.remove(span);
+        change(next -> next.remove(span));
+    }
+
+    private void change(Consumer<SpanSet> change) {
+        SpanSet next = new SpanSet(lost.spans());
+        change.accept(next);
+        lost = next;
     }
 
     /** The control range has no rows to lose. */
     boolean affects(Span range) {
-        return !lost.isEmpty() && lost.overlaps(range) && !range.equals(Span.CONTROL);
+        return lost.overlaps(range) && !range.equals(Span.CONTROL);
     }
 
     /** The lost keys that belong to none of the ranges, so that no row of theirs is missed. */
