@@ -108,7 +108,8 @@ class QueryThreadsStressTest {
     private Void keepSearching(Rig rig, Search search) {
         try (MeanderClient client = rig.cluster.connect()) {
             while (going.get()) {
-                long[] least = IntStream.range(0, FLEET).mapToLong(acknowledged::get).toArray();
+                long[] least =
+                        IntStream.range(0, FLEET).mapToLong(acknowledged::get).toArray();
                 List<Item> items = client.search(search).items();
                 assertThat(items).hasSize(FLEET);
                 for (Item item : items) {

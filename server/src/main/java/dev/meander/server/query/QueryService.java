@@ -87,6 +87,7 @@ public final class QueryService {
             switch (request.getBodyCase()) {
                 case QUERY -> query(request.getQuery(), reply);
                 case FETCH -> fetch(request.getFetch(), reply);
+                case CANCEL -> queue.cancel(reply.link(), request.getCancel());
                 case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
                 default ->
                     throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());

@@ -13,6 +13,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongPredicate;
@@ -121,11 +122,13 @@ public final class ReadQueue {
         submit(PAGES, read, caller);
     }
 
-    /** Drops the read, unanswered, if it is still waiting. */
+    /** Answers the read at once, with nothing, if it is still waiting. */
     void cancel(Link link, long call) {
-        parked.removeIf(read -> read.caller.is(link, call));
+        if (cancelAmong(parked, link, call)) {
+            return;
+        }
         for (Lane lane : lanes.values()) {
-            if (lane.reads.removeIf(read -> read.caller.is(link, call))) {
+            if (cancelAmong(lane.reads, link, call)) {
                 queued--;
                 if (lane.reads.isEmpty()) {
                     lanes.remove(lane.key);
@@ -134,6 +137,18 @@ public final class ReadQueue {
                 return;
             }
         }
+    }
+
+    private static boolean cancelAmong(Iterable<Waiting> reads, Link link, long call) {
+        for (Iterator<Waiting> each = reads.iterator(); each.hasNext(); ) {
+            Caller caller = each.next().caller;
+            if (caller.is(link, call)) {
+                each.remove();
+                caller.accept(Wire.failed(Failure.Code.CANCELLED, ""));
+                return true;
+            }
+        }
+        return false;
     }
 
     /** One large answer costs as much as thousands of small ones, so none is begun while reads are behind. */

@@ -76,13 +76,13 @@ class ReadQueueTest {
     }
 
     @Test
-    void aCancelledReadIsNeitherRunNorAnswered() {
+    void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
         queue.submit(2, read("other", 20), new Caller(host, 2, 1, clock, caller.arrival()));
         queue.cancel(host, caller.call());
         host.pass();
         assertThat(events).containsExactly("other");
-        assertThat(host.refusals).isZero();
+        assertThat(host.refusals).isOne();
     }
 
     @Test
