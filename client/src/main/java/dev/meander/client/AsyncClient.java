@@ -44,9 +44,21 @@ public final class AsyncClient implements AutoCloseable {
 
     /** A client for any thread; {@code onLoop} says whether the caller is on the loop, which saves a hop. */
     public static AsyncClient on(Loop loop, Network network, ClientOptions options, BooleanSupplier onLoop) {
+        return on(loop, network, options, onLoop, new Usage());
+    }
+
+    /**
+     * Another client, whose methods may be called only on its own loop. The limits of the options hold for the two
+     * together. The order of writes holds only within each.
+     */
+    public AsyncClient sibling(Loop loop, Network network) {
+        return on(loop, network, options, () -> true, loops.first().usage);
+    }
+
+    private static AsyncClient on(
+            Loop loop, Network network, ClientOptions options, BooleanSupplier onLoop, Usage usage) {
         ClientOptions one = options.withThreads(1);
-        return new AsyncClient(
-                one, new ClientLoops(1, number -> new ClientLoop(loop, network, onLoop, one, new Usage())));
+        return new AsyncClient(one, new ClientLoops(1, number -> new ClientLoop(loop, network, onLoop, one, usage)));
     }
 
     /** Inserts or moves an item. */

@@ -18,6 +18,7 @@ final class ClientLoop {
 
     final Loop loop;
     final Cluster cluster;
+    final Usage usage;
     private final BooleanSupplier onLoop;
     private final ClientOptions options;
     private final Writer writer;
@@ -29,6 +30,7 @@ final class ClientLoop {
     /** {@code onLoop} says whether the caller is on this loop. */
     ClientLoop(Loop loop, Network network, BooleanSupplier onLoop, ClientOptions options, Usage usage) {
         this.loop = loop;
+        this.usage = usage;
         this.onLoop = onLoop;
         this.options = options;
         this.cluster = new Cluster(loop, network, options.servers());

@@ -3,14 +3,27 @@ package dev.meander.client;
 import dev.meander.geo.Area;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Passes on the first copy of each name as it comes. */
+/**
+ * Passes on the first copy of each name. Remembering names is most of the work of a long answer, so it is done in
+ * slices, between which the loop serves other calls.
+ */
 abstract class DistinctRows implements Results {
+    /** About a tenth of a millisecond. */
+    private static final int SLICE_ROWS = 1024;
+    /** On a loop that has other work all the time, a slice grows by a row for each such wait, to keep a fifth of it. */
+    private static final long WAIT_NANOS_PER_ROW = 400;
+    /** With so many replies waiting, no more are asked for. */
+    private static final int MAX_BACKLOG = 4;
+
+    private final Scope scope;
     private final Area area;
     /** Drawn whether or not they are needed, so that a simulation does not depend on {@link IdHash}. */
     private final long key0;
@@ -18,13 +31,27 @@ abstract class DistinctRows implements Results {
     private final long key1;
     private @Nullable SeenNames seen;
 
-    DistinctRows(Area area, RandomGenerator random) {
+    /** The replies whose names have yet to be looked at. */
+    private final ArrayDeque<Iterator<Chunk>> backlog = new ArrayDeque<>(0);
+    /** The rows so far of the first of them. */
+    private List<Chunk> fresh = List.of();
+
+    private Runnable onProgress = () -> {};
+
+    DistinctRows(Scope scope, Area area) {
+        this.scope = scope;
         this.area = area;
-        this.key0 = random.nextLong();
-        this.key1 = random.nextLong();
+        this.key0 = scope.cluster.loop.random().nextLong();
+        this.key1 = scope.cluster.loop.random().nextLong();
     }
 
+    /** Takes the rows of one reply. */
     abstract void deliver(List<Chunk> chunks);
+
+    /** How many more replies {@link #deliver} can take. */
+    int roomForReplies() {
+        return Integer.MAX_VALUE;
+    }
 
     @Override
     public final void add(List<Chunk> chunks, boolean mayRepeat, boolean alone) {
@@ -34,12 +61,54 @@ abstract class DistinctRows implements Results {
         }
         if (seen == null) {
             seen = new SeenNames(key0, key1, Chunk.count(chunks));
+            fresh = new ArrayList<>();
         }
-        List<Chunk> fresh = new ArrayList<>(chunks.size());
-        for (Chunk chunk : chunks) {
-            cutAround(seen.addAll(chunk), chunk, fresh);
+        backlog.add(chunks.iterator());
+        if (backlog.size() == 1) {
+            runSlice(seen, SLICE_ROWS);
         }
-        deliver(fresh);
+    }
+
+    @Override
+    public final int room() {
+        return backlog.size() >= MAX_BACKLOG ? 0 : roomForReplies() - backlog.size();
+    }
+
+    @Override
+    public final boolean isBehind() {
+        return !backlog.isEmpty();
+    }
+
+    @Override
+    public final void onProgress(Runnable task) {
+        onProgress = task;
+    }
+
+    /** True if it has finished a reply. */
+    private boolean runSlice(SeenNames names, long rows) {
+        Iterator<Chunk> reply = backlog.element();
+        for (long left = rows; left > 0 && reply.hasNext(); ) {
+            Chunk chunk = reply.next();
+            cutAround(names.addAll(chunk), chunk, fresh);
+            left -= chunk.count;
+        }
+        boolean finished = !reply.hasNext();
+        if (finished) {
+            backlog.remove();
+            List<Chunk> page = fresh;
+            fresh = new ArrayList<>();
+            deliver(page);
+        }
+        if (!backlog.isEmpty()) {
+            Loop loop = scope.cluster.loop;
+            long since = loop.nanos();
+            loop.executeLast(() -> {
+                if (!scope.hasEnded() && runSlice(names, SLICE_ROWS + (loop.nanos() - since) / WAIT_NANOS_PER_ROW)) {
+                    onProgress.run();
+                }
+            });
+        }
+        return finished;
     }
 
     @Override

@@ -21,6 +21,14 @@ final class Intake {
     private static final long SHEDDING_NANOS = 1_000_000_000;
 
     /**
+     * Until about this many calls have run, the JVM is still compiling, and a thread does a fraction of what it will. A
+     * backlog then shows no overload, and may be so many times the bound.
+     */
+    private static final long COLD_CALLS = 200_000;
+
+    private static final int COLD_BOUNDS = 8;
+
+    /**
      * @param size its share of the bound and of a pass
      * @param start takes the call's deadline
      */
@@ -37,6 +45,8 @@ final class Intake {
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private volatile long sheddingUntilNanos;
     private volatile boolean closed;
+    private volatile boolean cold = true;
+    private long started;
 
     Intake(Loop loop, ClientOptions options, String kind, int maxSize, int sizePerPass) {
         this.loop = loop;
@@ -49,7 +59,9 @@ final class Intake {
     /** From any thread. One of the two is called, once. */
     void offer(int callSize, long callBytes, LongConsumer start, Consumer<MeanderException> fail) {
         long now = loop.nanos();
-        if (size.get() + callSize > maxSize || bytes.get() >= WriteOrder.MAX_BYTES || (callSize == 1 && isLate(now))) {
+        long bound =
+                cold && callSize == 1 ? Math.max(maxSize, Math.min(COLD_CALLS, (long) COLD_BOUNDS * maxSize)) : maxSize;
+        if (size.get() + callSize > bound || bytes.get() >= WriteOrder.MAX_BYTES || (callSize == 1 && isLate(now))) {
             refuse(fail, now);
             return;
         }
@@ -108,6 +120,9 @@ final class Intake {
                     refuse(call.fail, now);
                 } else {
                     room -= call.size;
+                    if (++started == COLD_CALLS) {
+                        cold = false;
+                    }
                     call.start.accept(call.calledNanos + timeoutNanos);
                 }
             }

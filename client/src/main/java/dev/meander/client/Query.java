@@ -74,11 +74,17 @@ class Query extends GroundRead<Piece> {
         }
         if (ground.isEmpty() && !hasEnded()) {
             end();
-            if (chase == null) {
-                onEnd.run();
-            } else {
-                chase.run(onEnd);
-            }
+            Chase moved = chase;
+            onceCaughtUp(moved == null ? onEnd : () -> moved.run(() -> onceCaughtUp(onEnd)));
+        }
+    }
+
+    private void onceCaughtUp(Runnable next) {
+        if (results.isBehind()) {
+            results.onProgress(() -> onceCaughtUp(next));
+        } else if (!scope.hasEnded()) {
+            results.onProgress(() -> {});
+            next.run();
         }
     }
 
@@ -285,6 +291,7 @@ class Query extends GroundRead<Piece> {
             scope.hold(bytes);
         }
         answered.forEach(ground::close);
+        results.onProgress(this::resume);
         if (!merge(chunks, reply.getMayRepeat(), first, verdict == NoteWindow.Verdict.ONLY_IF_WHOLE)) {
             window.startOver();
             narrowedTo = results.area();

@@ -25,6 +25,14 @@ interface Results {
         return false;
     }
 
+    /** Whether rows have been added that are yet to be passed on, and that {@link #has} does not know of. */
+    default boolean isBehind() {
+        return false;
+    }
+
+    /** The task runs, later on the loop, whenever {@link #room} or {@link #isBehind} may have changed by itself. */
+    default void onProgress(Runnable task) {}
+
     /** How many more replies may be asked for now. */
     default int room() {
         return Integer.MAX_VALUE;

@@ -23,7 +23,7 @@ final class Searches {
             return;
         }
         List<Chunk> all = new ArrayList<>(2);
-        Results results = new DistinctRows(search.area, scope.cluster.loop.random()) {
+        Results results = new DistinctRows(scope, search.area) {
             @Override
             void deliver(List<Chunk> chunks) {
                 all.addAll(chunks);
@@ -50,7 +50,7 @@ final class Searches {
             return;
         }
         long[] count = {0};
-        Results results = new DistinctRows(search.area, scope.cluster.loop.random()) {
+        Results results = new DistinctRows(scope, search.area) {
             @Override
             void deliver(List<Chunk> chunks) {
                 chunks.forEach(chunk -> count[0] += chunk.count);
@@ -66,7 +66,7 @@ final class Searches {
             return;
         }
         Trace trace = new Trace();
-        Results results = new DistinctRows(search.area, scope.cluster.loop.random()) {
+        Results results = new DistinctRows(scope, search.area) {
             @Override
             void deliver(List<Chunk> chunks) {
                 if (!chunks.isEmpty()) {
@@ -75,7 +75,7 @@ final class Searches {
             }
 
             @Override
-            public int room() {
+            int roomForReplies() {
                 return pages.room();
             }
         };

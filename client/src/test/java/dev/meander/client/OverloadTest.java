@@ -51,6 +51,22 @@ class OverloadTest {
     }
 
     @Test
+    void aClientThatStartsColdIntoHalfOfItsCapacityFailsNoCall() {
+        AsyncClient client = forOtherThreads(options -> options.withMaxReads(2000));
+        long warmNanos = cluster.loop.nanos() + 4 * SECOND;
+
+        // The thread can do 8,000 a second, but only 1,000 for its first four seconds.
+        cluster.sendNanos = MS / 16;
+        List<Ending> endings = offer(
+                4000,
+                10,
+                i -> client.search(HERE)
+                        .thenRun(() -> cluster.loop.spend(cluster.loop.nanos() < warmNanos ? 15 * MS / 16 : MS / 16)));
+
+        assertThat(endings).allMatch(ending -> ending.error.isEmpty());
+    }
+
+    @Test
     void aBurstWithinTheBoundsIsServedWholeHoweverLongItWaits() {
         AsyncClient client = forOtherThreads(options -> options.withMaxReads(5000));
 

@@ -6,6 +6,7 @@ import static dev.meander.wire.Message.BodyCase.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.client.routing.Cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,33 @@ class StreamTest {
         assertThat(cluster.loop.await(small.search(ALL)).size()).isEqualTo(ITEMS);
         assertThat(drain(cluster.client(options -> options.withMaxAnswerBytes(1)).stream(ALL), Answer::size))
                 .isEqualTo(ITEMS);
+    }
+
+    @Test
+    void theNamesOfALargeReplyAreRememberedInSlicesWithOtherWorkBetween() {
+        Scope scope = new Scope(
+                new Cluster(cluster.loop, cluster, List.of("n:1")),
+                ClientOptions.of("n:1"),
+                new Scope.Group(new Usage()),
+                Long.MAX_VALUE,
+                error -> {});
+        List<Integer> pages = new ArrayList<>();
+        DistinctRows rows = new DistinctRows(scope, ALL.area) {
+            @Override
+            void deliver(List<Chunk> chunks) {
+                pages.add(Chunk.count(chunks));
+            }
+        };
+
+        for (int reply = 0; reply < 4; reply++) {
+            rows.add(FakeStore.numbered("a", 9000 * reply, 10_000), false, false);
+        }
+        assertThat(pages).isEmpty();
+        assertThat(rows.room()).isZero();
+        cluster.loop.runFor(MS);
+
+        assertThat(rows.isBehind()).isFalse();
+        assertThat(pages).containsExactly(10_000, 9000, 9000, 9000);
     }
 
     @Test

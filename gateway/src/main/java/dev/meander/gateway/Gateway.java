@@ -131,7 +131,10 @@ public final class Gateway implements AutoCloseable {
         for (int i = 0; i < config.threads(); i++) {
             NettyRuntime runtime = startLoop("gateway-" + i);
             AsyncClient client = CompletableFuture.supplyAsync(
-                            () -> AsyncClient.on(runtime, runtime, config.client()), runtime)
+                            () -> lanes.isEmpty()
+                                    ? AsyncClient.on(runtime, runtime, config.client())
+                                    : lanes.getFirst().worker.client().sibling(runtime, runtime),
+                            runtime)
                     .join();
             Worker worker = new Worker(runtime, client, config.security(), limits, metrics);
             long tickNanos = Pace.TICK.toNanos();

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run a gateway. Addresses are {@code host:port}; port 0 takes a free one.
  *
- * @param client whom to join, and how each thread's client behaves
+ * @param client whom to join, and how the threads' clients behave; its limits hold for all together
  * @param resp where to speak the Redis protocol, or null for nowhere
  * @param security used both towards callers and towards the servers
  * @param bufferBytes memory for requests being read and answers being sent, past which large ones are refused
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public record GatewayConfig(
         ClientOptions client, String http, @Nullable String resp, int threads, Security security, long bufferBytes) {
     private static final long QUARTER_HEAP = Runtime.getRuntime().maxMemory() / 4;
+
+    private static final int MAX_READS = 65_536;
 
     public GatewayConfig {
         if (threads < 1 || bufferBytes < 1) {
@@ -26,7 +28,7 @@ public record GatewayConfig(
     /** With a quarter of the heap for buffers, and another for answers that are being gathered to be sorted. */
     public GatewayConfig(List<String> join, String http, @Nullable String resp, int threads, Security security) {
         this(
-                ClientOptions.of(join).withMaxAnswerBytes(QUARTER_HEAP / Math.max(1, threads)),
+                ClientOptions.of(join).withMaxAnswerBytes(QUARTER_HEAP).withMaxReads(MAX_READS),
                 http,
                 resp,
                 threads,

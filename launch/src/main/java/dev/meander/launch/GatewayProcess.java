@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 /** One gateway. */
 @Command(name = "gateway", description = "Run one gateway (HTTP, Redis GEO and the map), until SIGTERM.")
 public final class GatewayProcess extends Daemon {
+    /** Each thread has a map, buffers and reads in flight of its own. */
+    private static final long HEAP_PER_THREAD = 256 << 20;
+
     @Option(
             names = "--join",
             required = true,
@@ -29,8 +32,14 @@ public final class GatewayProcess extends Daemon {
     @Option(names = "--resp", paramLabel = "HOST:PORT", description = "For Redis clients. Default: off.")
     private String resp = "";
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: half the cores, and at most 4.")
-    private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Default: two for three cores, and at most 16, or 4 in a small heap.")
+    private int threads = Math.clamp(
+            Runtime.getRuntime().availableProcessors() * 2 / 3,
+            1,
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_THREAD, 4, 16));
 
     @Mixin
     private ListenerOptions listener = new ListenerOptions();
