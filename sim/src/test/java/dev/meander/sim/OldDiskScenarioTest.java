@@ -209,6 +209,7 @@ class OldDiskScenarioTest {
         back.run();
         n1.start();
         awaitItems(1);
+        stage.world.runFor(3 * SECONDS);
         IntStream.range(20, 120).forEach(number -> stage.put(bike(number), PLACE));
 
         DiskImage before = n2.drive.image.copy();

@@ -43,6 +43,7 @@ class SimulationTest {
             "detours",
             "disaster.items-lost",
             "disaster.items-owed",
+            "disk.damaged",
             "disk.restored",
             "disk.wiped",
             "floor_refusals",

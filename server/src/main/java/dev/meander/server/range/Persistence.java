@@ -11,6 +11,7 @@ import dev.meander.server.config.Setting;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.wire.DiskHistory;
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
@@ -114,8 +115,8 @@ public final class Persistence {
         }
     }
 
-    void logBeat(long beat, Runnable synced) {
-        batch.setBeat(beat);
+    void logHistory(DiskHistory history, Runnable synced) {
+        batch.setHistory(history);
         onSynced.add(synced);
         replicas.flushSoon();
     }

@@ -390,7 +390,12 @@ public final class Replica {
 
     /** Until this process ends, it neither votes, logs, applies nor answers. */
     void seal() {
-        standing = Standing.SEALED;
+        withdraw(Standing.SEALED);
+    }
+
+    /** Stops taking part in its group, and answering. */
+    void withdraw(Standing why) {
+        standing = why;
         reader.lease.giveUp();
         resign();
     }

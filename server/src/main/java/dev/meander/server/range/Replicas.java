@@ -18,6 +18,7 @@ import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Absent;
+import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -446,8 +447,8 @@ public final class Replicas {
         }
 
         @Override
-        public void logBeat(long beat, Runnable synced) {
-            persistence.logBeat(beat, synced);
+        public void log(DiskHistory history, Runnable synced) {
+            persistence.logHistory(history, synced);
         }
 
         @Override
@@ -487,10 +488,9 @@ public final class Replicas {
                     "this disk is an old copy: {} has seen it further on. It serves nothing, and is set aside once its"
                             + " ranges have a majority without it",
                     services.nameOf(prover));
-            for (Replica replica : List.copyOf(all())) {
-                replica.standing = Standing.UNCONFIRMED;
-                replica.resign();
-            }
+            List.copyOf(all()).stream()
+                    .filter(replica -> replica.standing != Standing.SEALED)
+                    .forEach(replica -> replica.withdraw(Standing.UNCONFIRMED));
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.meander.raft.Raft;
 import dev.meander.server.base.Protos;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
+import dev.meander.wire.DiskHistory;
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
@@ -39,10 +40,10 @@ public record SavedState(
     /** An empty disk is given a new node id. */
     public static SavedState read(Disk.Recovered recovered, RandomGenerator random) {
         Map<Long, List<RaftState>> logged = new HashMap<>();
-        long beat = 0;
+        DiskHistory history = DiskHistory.getDefaultInstance();
         for (byte[] bytes : recovered.batches()) {
             LogBatch batch = Protos.parse(LogBatch.parser(), bytes);
-            beat = Math.max(beat, batch.getBeat());
+            history = batch.hasHistory() ? batch.getHistory() : history;
             for (LogBatch.Record record : batch.getRecordsList()) {
                 logged.computeIfAbsent(record.getRange(), range -> new ArrayList<>())
                         .add(record.getChange());
@@ -84,7 +85,9 @@ public record SavedState(
                         .build());
             }
         }
-        node = node.toBuilder().setBeat(Math.max(beat, node.getBeat())).build();
+        if (history.getSerial() > node.getHistory().getSerial()) {
+            node = node.toBuilder().setHistory(history).build();
+        }
         return new SavedState(node, servers, replicas, removed, pendingRecords);
     }
 }

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
+import dev.meander.wire.DiskHistory;
+import dev.meander.wire.DiskHistory.Absence;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.DiskState.Verdict;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.NodeRecord.Sighting;
 import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Testimony;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,7 +35,7 @@ public final class RollbackDetector {
     public interface Owner {
         long syncedBatches();
 
-        void logBeat(long beat, Runnable synced);
+        void log(DiskHistory history, Runnable synced);
 
         /** The next batch to the node. Unless it is urgent, it leaves within a few ticks. */
         PeerBatch.Builder batchTo(long node, boolean urgent);
@@ -51,6 +54,7 @@ public final class RollbackDetector {
 
     private final Owner owner;
     private final Sightings sightings;
+    private final Absences absences;
     private final long boot;
     private final long syncsAtBoot;
     private final long beatAtBoot;
@@ -59,16 +63,19 @@ public final class RollbackDetector {
     private final long savedLagBeats;
 
     private final Map<Long, Testimony> testimonies = new HashMap<>();
-    /** The voters that have yet to answer. Once the disk is confirmed: those that it has gone on without. */
+    /** The voters that have yet to answer, while it waits. */
     private final Set<Long> unheard = new TreeSet<>();
 
     private Verdict verdict;
     private boolean patient = true;
     private boolean changed;
-    /** The last beat in the log. Peers are told of {@link #syncedBeat}, which is the same or one less. */
-    private long loggedBeat;
-
+    /** As last logged. */
+    private DiskHistory history;
+    /** That has yet to be synced. Only one is under way at a time. */
+    private boolean logging;
+    /** What peers are told: the history's beat or, while that is being logged, the one before. */
     private long syncedBeat;
+
     private long syncsAtBeat;
     /** Some peer has seen the last beat, so this server is in touch and may be making promises. */
     private boolean beatSeen;
@@ -84,8 +91,9 @@ public final class RollbackDetector {
         this.syncsAtBoot = owner.syncedBatches();
         this.patienceEndNanos = nowNanos + settings.nanos(Setting.CONFIRM_MS);
         this.savedLagBeats = 1 + Math.ceilDiv(settings.nanos(Setting.CHECKPOINT_MS), BEAT_TICKS * tickNanos);
-        this.beatAtBoot = saved.getBeat();
-        this.loggedBeat = beatAtBoot;
+        this.history = saved.getHistory();
+        this.absences = new Absences(history.getAbsencesList());
+        this.beatAtBoot = history.getBeat();
         this.syncedBeat = beatAtBoot;
         this.syncsAtBeat = syncsAtBoot;
         this.verdict =
@@ -124,12 +132,21 @@ public final class RollbackDetector {
 
     /** Fills in every batch that leaves. */
     public void sign(PeerBatch.Builder batch) {
+        Sighting seen = sightings.of(batch.getTo());
         batch.setBoot(boot)
                 .setSyncsAtBoot(syncsAtBoot)
                 .setSyncs(owner.syncedBatches())
                 .setBeat(syncedBeat)
-                .setUnconfirmed(!confirmed())
-                .setSeenSyncs(sightings.of(batch.getTo()).getSyncs());
+                .setUnconfirmed(!confirmed() || absences.isWithheldFrom(batch.getTo()))
+                .setSeenSyncs(seen.getSyncs())
+                .setSeenBoot(seen.getBoot());
+        if (absences.awaitsVote() && batch.getRaftList().stream().anyMatch(RollbackDetector::isVote)) {
+            absences.voted();
+        }
+    }
+
+    private static boolean isVote(RaftMessage message) {
+        return message.getType() == RaftMessage.Type.VOTE || message.getType() == RaftMessage.Type.VOTE_REPLY;
     }
 
     /** Takes every batch that arrives. False if nothing else in it may be acted on. */
@@ -140,23 +157,24 @@ public final class RollbackDetector {
             owner.forked(from);
             return false;
         }
-        boolean exposed = batch.getOutdatedBoot() == boot || batch.getSeenSyncs() > owner.syncedBatches();
-        if (exposed && confirmed() && unheard.contains(from)) {
+        if (!exposesThisDisk(batch)) {
+            absences.end(from);
+        } else if (mayHaveForked(batch)) {
             owner.batchTo(from, true).setForkedBoot(batch.getBoot());
             return false;
-        }
-        if (exposed && verdict != Verdict.OUTDATED) {
+        } else if (verdict != Verdict.OUTDATED) {
             verdict = Verdict.OUTDATED;
             changed = true;
             owner.outdated(from);
         }
-        boolean behind = isBehindItsSighting(batch);
-        // An outdated peer has said all that it ever will. One that serves nonetheless must first say if it has forked.
-        if (batch.getTestimony().getBoot() == boot && (!behind || batch.getUnconfirmed())) {
+        // An outdated peer's word counts too, since it has said all that it ever will.
+        if (batch.getTestimony().getBoot() == boot) {
             testimonies.put(from, batch.getTestimony());
             unheard.remove(from);
         }
-        if (behind) {
+        if (isBehindItsSighting(batch)) {
+            // It is from an old copy, or has only been overtaken. The sender can tell which from the answer.
+            var _ = owner.batchTo(from, true);
             return false;
         }
         if (!batch.getUnconfirmed()) {
@@ -169,20 +187,34 @@ public final class RollbackDetector {
         return true;
     }
 
+    /** A sighting from this very start that is too high shows a machine that has been restored with its memory. */
+    private boolean exposesThisDisk(PeerBatch batch) {
+        Absence absence = absences.of(batch.getFrom());
+        long own = batch.getSeenBoot() == boot
+                ? owner.syncedBatches()
+                : absence == null ? syncsAtBoot : absence.getSyncs();
+        return batch.getSeenSyncs() > own;
+    }
+
+    /**
+     * An old disk does harm only by voting, so until then it can simply be given up. And a disk that is exposed while it
+     * waits, by a count that it never reached, may be just a copy from the time of the absence.
+     */
+    private boolean mayHaveForked(PeerBatch batch) {
+        Absence absence = absences.of(batch.getFrom());
+        return absence != null
+                && absence.getVoted()
+                && batch.getSeenBoot() != boot
+                && (confirmed() || batch.getSeenSyncs() <= syncsAtBoot);
+    }
+
     private boolean isBehindItsSighting(PeerBatch batch) {
         Sighting seen = sightings.of(batch.getFrom());
         if (seen.getBoot() != batch.getBoot() && batch.getSyncsAtBoot() < seen.getSyncs()) {
-            owner.batchTo(batch.getFrom(), true).setOutdatedBoot(batch.getBoot());
             owner.sawOutdated(batch.getFrom());
             return true;
         }
-        if (batch.getSyncs() < seen.getSyncs()) {
-            // The batch was overtaken, or its machine has been restored with its memory. The sender can tell which
-            // from the count in the answer.
-            var _ = owner.batchTo(batch.getFrom(), true);
-            return true;
-        }
-        return false;
+        return batch.getSyncs() < seen.getSyncs();
     }
 
     public void tick(long nowNanos) {
@@ -191,13 +223,19 @@ public final class RollbackDetector {
         if (verdict == Verdict.WAITING) {
             judge(owner.peers());
         }
-        if (confirmed() && --ticksToBeat <= 0) {
+        if (!confirmed()) {
+            return;
+        }
+        if (--ticksToBeat <= 0) {
             ticksToBeat = BEAT_TICKS;
-            if (beatSeen && loggedBeat == syncedBeat) {
-                logBeat();
+            if (beatSeen && !logging) {
+                log(syncedBeat + 1);
             } else {
                 announce();
             }
+        }
+        if (absences.needsLogging() && !logging) {
+            log(syncedBeat);
         }
     }
 
@@ -216,6 +254,7 @@ public final class RollbackDetector {
         unheard.retainAll(peers.voters());
         if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
             verdict = Verdict.CONFIRMED;
+            unheard.forEach(node -> absences.begin(node, syncsAtBoot));
         }
     }
 
@@ -228,14 +267,25 @@ public final class RollbackDetector {
         return testimony.hasBeat() && testimony.getBeat() + lagBeats >= beatAtBoot;
     }
 
-    private void logBeat() {
+    private void log(long beat) {
         checkState(confirmed(), "an unconfirmed disk would catch up with its sightings");
+        history = DiskHistory.newBuilder()
+                .setSerial(history.getSerial() + 1)
+                .setBeat(beat)
+                .addAllAbsences(absences.all())
+                .build();
         changed = true;
-        owner.logBeat(++loggedBeat, () -> {
-            syncedBeat = loggedBeat;
-            syncsAtBeat = owner.syncedBatches();
-            beatSeen = false;
-            ticksToBeat = BEAT_TICKS;
+        logging = true;
+        Runnable absencesSynced = absences.logging();
+        owner.log(history, () -> {
+            logging = false;
+            absencesSynced.run();
+            if (beat > syncedBeat) {
+                syncedBeat = beat;
+                syncsAtBeat = owner.syncedBatches();
+                beatSeen = false;
+                ticksToBeat = BEAT_TICKS;
+            }
             announce();
         });
     }
@@ -245,7 +295,7 @@ public final class RollbackDetector {
         DiskPeers peers = owner.peers();
         if (!peers.voters().isEmpty()) {
             for (long node : peers.all()) {
-                owner.batchTo(node, false).setHello(unheard.contains(node));
+                owner.batchTo(node, false).setHello(absences.of(node) != null);
             }
         }
     }
@@ -257,8 +307,9 @@ public final class RollbackDetector {
         return was;
     }
 
-    /** For a checkpoint, which retires the logged beats. Forgets the nodes that are gone. */
+    /** For a checkpoint, which retires the logged history. Forgets the nodes that are gone. */
     public void save(NodeRecord.Builder record, LongPredicate gone) {
-        record.setBeat(loggedBeat).setOutdated(verdict == Verdict.OUTDATED).addAllSightings(sightings.without(gone));
+        absences.forget(gone);
+        record.setHistory(history).setOutdated(verdict == Verdict.OUTDATED).addAllSightings(sightings.without(gone));
     }
 }

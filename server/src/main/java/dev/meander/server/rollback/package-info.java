@@ -41,8 +41,9 @@
  *
  * A copy is wrongly confirmed if (1) the peers that vouch lost touch with the server within a few beats of the copy's
  * making, (2) the server went on and was then set back to that copy, and (3) every peer that saw it go on is away. To
- * the peers that vouch this looks exactly like a server that lost power at that moment. When one of the absent returns
- * with proof, the ranges may have <em>forked</em>: each side holds writes that the other lacks. The server that returns
- * then refuses to run, so that Raft does not overwrite its copy.
+ * the peers that vouch this looks exactly like a server that lost power at that moment. So the server remembers whom it
+ * went on without ({@code Absences}). If one of them returns with proof after the server has voted, the ranges may have
+ * <em>forked</em>: each side holds writes that the other lacks. The one that returns is told so and refuses to run, so
+ * that Raft does not overwrite its copy.
  */
 package dev.meander.server.rollback;

@@ -6,9 +6,11 @@ import static dev.meander.wire.DiskState.Verdict.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.server.config.Settings;
+import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Detectors that are wired straight to each other, each a peer of all the rest. */
 class RollbackDetectorTest {
@@ -70,7 +74,7 @@ class RollbackDetectorTest {
         }
 
         @Override
-        public void logBeat(long beat, Runnable synced) {
+        public void log(DiskHistory history, Runnable synced) {
             syncs++;
             synced.run();
         }
@@ -252,23 +256,67 @@ class RollbackDetectorTest {
         assertThat(servers).allMatch(server -> server.verdict() == CONFIRMED && !server.forked);
     }
 
-    @Test
-    void theServerThatHoldsWhatAWronglyConfirmedDiskLostStops() {
+    /** The second is cut off as the first is copied, and the third, which sees the first go on, then stops. */
+    private Server wronglyConfirmed() {
         Server first = cluster(3);
-        Server ahead = servers.get(2);
         servers.get(1).cutOff = true;
         Image copy = first.copy();
         run(10);
-        ahead.running = false;
+        servers.get(2).running = false;
         servers.get(1).cutOff = false;
         first.start(copy);
         run(100);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
+        return first;
+    }
 
+    private void vote(Server voter) {
+        voter.batchTo(1, true).addRaft(RaftMessage.newBuilder().setType(RaftMessage.Type.VOTE_REPLY));
+        run(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void theServerThatHoldsWhatAWronglyConfirmedDiskLostStops(int restarts) {
+        Server first = wronglyConfirmed();
+        vote(first);
+        for (int i = 0; i < restarts; i++) {
+            first.restart();
+            run(10);
+        }
+        Server ahead = servers.get(2);
         ahead.restart();
         run(1);
         assertThat(ahead.forked).isTrue();
         assertThat(ahead.verdict()).isEqualTo(WAITING);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @Test
+    void aWronglyConfirmedDiskThatHasNotVotedIsSimplyOutdated() {
+        Server first = wronglyConfirmed();
+        servers.get(2).restart();
+        run(1);
+        assertThat(first.verdict()).isEqualTo(OUTDATED);
+        assertThat(servers.get(2).verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAbsenceThatHasEndedStopsNobody(boolean setBack) {
+        Server first = cluster(3);
+        Server absent = servers.get(2);
+        absent.running = false;
+        first.restart();
+        run(5);
+        vote(first);
+        Image during = first.copy();
+        absent.restart();
+        run(5);
+
+        first.start(setBack ? during : first.copy());
+        run(5);
+        assertThat(absent.forked).isFalse();
+        assertThat(first.verdict()).isEqualTo(setBack ? OUTDATED : CONFIRMED);
     }
 }

@@ -7,6 +7,7 @@ import dev.meander.client.Item;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
+import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Name;
@@ -16,6 +17,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
+import dev.meander.wire.RangeDescriptor;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +26,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Ends a run by wiping any number of disks and setting others back to copies from earlier in the run, so that writes
+ * Ends a run by wiping or damaging any number of disks and setting others back to copies from earlier in the run, so that writes
  * really are lost. After a recovery, every item whose last write is still on some disk must be served.
  */
 public final class Disaster {
@@ -52,6 +54,7 @@ public final class Disaster {
         SimClient client = cluster.addClient(options -> options);
         Set<Item> before = everything(client);
         List<Machine> machines = cluster.running();
+        List<RangeDescriptor> ranges = cluster.ranges(Span.ALL);
         Machine spared = world.pick(machines);
         double share = world.random().nextDouble(0.3, 1);
         boolean blackout = world.chance(0.3);
@@ -61,7 +64,7 @@ public final class Disaster {
         stopped.forEach(machine -> machine.stop(true));
         stopped.stream()
                 .filter(machine -> machine != spared && (!blackout || world.chance(share)))
-                .forEach(this::spoil);
+                .forEach(machine -> spoil(machine, ranges));
         Set<Stored> left = new HashSet<>();
         machines.forEach(machine -> machine.drive.image.rows(Span.GROUND).forEach((row, value) -> {
             if (GroundRows.isItem(row.name)) {
@@ -84,13 +87,17 @@ public final class Disaster {
         }
     }
 
-    private void spoil(Machine machine) {
+    private void spoil(Machine machine, List<RangeDescriptor> ranges) {
         DiskImage copy = copies.get(machine);
-        boolean restore = copy != null && world.chance(0.6);
-        world.trace(() -> "DISASTER " + (restore ? "restores " : "wipes ") + machine);
-        if (restore) {
+        if (world.chance(0.2)) {
+            Span keys = Wire.span(world.pick(ranges));
+            world.trace(() -> "DISASTER damages " + keys + " on " + machine);
+            machine.drive.damage(keys);
+        } else if (copy != null && world.chance(0.6)) {
+            world.trace(() -> "DISASTER restores " + machine);
             machine.restore(copy);
         } else {
+            world.trace(() -> "DISASTER wipes " + machine);
             machine.wipe();
         }
     }

@@ -3,6 +3,7 @@ package dev.meander.sim.cluster;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
+import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.SavedState;
@@ -20,7 +21,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Loses and restores disks whatever else is wrong, also when that costs ranges their majorities. It looks inside all
+ * Loses, restores and damages disks whatever else is wrong, also when that costs ranges their majorities. It looks inside all
  * disks to keep to one rule: <b>the last copy of a log entry is never destroyed</b>. So every acknowledged write stays
  * on some disk, and the whole history must keep the promises, through any recovery.
  */
@@ -73,9 +74,18 @@ final class DiskLosses {
         }
     }
 
+    /** Some of its rows fail their checksums while it runs. Only one disk at a time has such rows. */
+    void damage(Machine victim, Span span) {
+        if (cluster.machines.stream().noneMatch(Machine::isDamaged) && mayLose(victim)) {
+            count("disk.damaged");
+            victim.drive.scrubNanos = world.between(MILLIS, 10 * SECONDS);
+            victim.drive.damage(span);
+        }
+    }
+
     /** The server starts on an empty folder. Later its volume is mounted over that, and it is restarted. */
     void unmount(Machine victim) {
-        if (doomed.contains(victim) || victim.restored) {
+        if (doomed.contains(victim) || victim.restored || victim.isDamaged()) {
             return;
         }
         victim.stop(world.chance(0.5));
@@ -111,7 +121,7 @@ final class DiskLosses {
 
     private boolean mayLose(Machine victim) {
         List<ReplicaRecord> others = cluster.machines.stream()
-                .filter(other -> other != victim && !other.restored && !doomed.contains(other))
+                .filter(other -> other != victim && !other.restored && !other.isDamaged() && !doomed.contains(other))
                 .flatMap(other -> read(other.drive.image).replicas().stream())
                 .toList();
         return !doomed.contains(victim)
@@ -145,7 +155,8 @@ final class DiskLosses {
                 .toList();
         return sightings.stream().anyMatch(seen -> seen.getSyncs() > syncs)
                 && sightings.stream()
-                        .allMatch(seen -> seen.getSyncs() > syncs || seen.getBeat() + lagBeats < copy.getBeat());
+                        .allMatch(seen -> seen.getSyncs() > syncs
+                                || seen.getBeat() + lagBeats < copy.getHistory().getBeat());
     }
 
     private SavedState read(DiskImage image) {

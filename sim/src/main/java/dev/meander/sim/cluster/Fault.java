@@ -44,6 +44,10 @@ public enum Fault {
     RESTORE_WHEN_DEGRADED,
     /** One or two servers start on empty folders, and later get their sound disks back. */
     UNMOUNTED_VOLUME,
+    /** Rows of one server fail their checksums, most often while a peer is away. */
+    BAD_BLOCK,
+    /** One server or all lose power, and find the ends of their logs unreadable. */
+    TORN_LOG,
     /** A server never comes back. */
     DEATH,
     NEW_SERVER,

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Members;
+import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Set;
 
@@ -39,7 +41,15 @@ public final class LostDisks {
                         .anyMatch(machine ->
                                 !usable.containsAll(machine.host().diskState().getAwaitedList()))
                 || cluster.everKnown().routes(Span.ALL).stream()
-                        .anyMatch(route -> lacksMajority(route.range().getMembers(), usable));
+                        .anyMatch(route -> lacksMajority(route.range().getMembers(), usable)
+                                || isInDoubtForGood(cluster, route.range(), usable));
+    }
+
+    /** A replica that is damaged, or may have lost the end of its log, can need both of the others. */
+    private static boolean isInDoubtForGood(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
+        List<Machine> holders = cluster.holders(range);
+        return !Wire.replicas(range.getMembers()).stream().map(Ids::nodeOf).allMatch(usable::contains)
+                && holders.stream().anyMatch(machine -> machine.torn || machine.isDamaged());
     }
 
     private static boolean lacksMajority(Members members, Set<Long> usable) {

@@ -42,6 +42,8 @@ public final class Machine {
     boolean mayBeWrittenOff;
     /** Its disk has gone back in time. */
     boolean restored;
+    /** The end of its log has been unreadable, so its replicas may need unanimous elections. */
+    boolean torn;
 
     /** Starts out stopped. */
     Machine(World world, SimNetwork network, Computer computer, NodeConfig config, Supplier<ClusterMap> everKnown) {
@@ -135,10 +137,15 @@ public final class Machine {
         restored = true;
     }
 
+    boolean isDamaged() {
+        return drive.image.isDamaged(Span.ALL);
+    }
+
     private void forgetTheDisksPast() {
         mayRebuild = false;
         mayBeWrittenOff = false;
         restored = false;
+        torn = false;
     }
 
     private boolean isNamedByARange() {

@@ -3,6 +3,7 @@ package dev.meander.sim.cluster;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.server.Node;
 import dev.meander.sim.load.SimClient;
@@ -111,6 +112,11 @@ public final class Nemesis {
                 disks.unmount(victim);
                 peerOf(victim).filter(peer -> world.chance(0.7)).ifPresent(disks::unmount);
             }
+            case BAD_BLOCK -> {
+                degrade(victim);
+                disks.damage(victim, someKeys());
+            }
+            case TORN_LOG -> tearLogs(victim);
             case DEATH -> {
                 var _ = disks.doom(victim);
                 shrunk = true;
@@ -350,6 +356,36 @@ public final class Nemesis {
             world.runFor(world.between(SECONDS, 6 * SECONDS));
             degrade(victim);
         });
+    }
+
+    /** Everything, or from some town's ground or some home on. */
+    private Span someKeys() {
+        Key start = world.chance(0.6)
+                ? new Key(world.pick(towns).place().cell(), 0)
+                : Key.home(world.random().nextLong(Long.MAX_VALUE));
+        Key end = new Key(start.cell() + (1L << world.random().nextInt(58)), 0);
+        return world.chance(0.2) ? Span.ALL : new Span(start, end).intersect(Span.ALL);
+    }
+
+    /** What is torn was never synced, but for the victim's last batch now and then, while nothing else is wrong. */
+    private void tearLogs(Machine victim) {
+        boolean synced = world.chance(0.3) && sound();
+        if (synced) {
+            calm();
+        }
+        List<Machine> stopped = world.chance(0.4) ? cluster.running() : List.of(victim);
+        stopped.forEach(machine -> machine.stop(true));
+        for (Machine machine : stopped) {
+            machine.drive.image.tearLogTail(synced && machine == victim);
+            machine.torn = true;
+        }
+        if (synced) {
+            victim.mayRebuild = true;
+            stopped.forEach(Machine::start);
+            calm();
+        } else {
+            stopped.forEach(machine -> later(machine::start));
+        }
     }
 
     private void drain(Machine victim) {

@@ -142,10 +142,10 @@ public final class SimCluster {
         running().forEach(machine -> machine.loop().execute(() -> machine.host().execute(built)));
     }
 
-    /** Whether every range has three voters, all on running servers with confirmed disks. */
+    /** Whether every range has three voters, all on running servers with confirmed, undamaged disks. */
     public boolean fullyReplicated() {
         Set<Long> sound = running().stream()
-                .filter(machine -> machine.host().confirmed())
+                .filter(machine -> machine.host().confirmed() && !machine.isDamaged())
                 .map(machine -> machine.host().self().getId())
                 .collect(toSet());
         List<RangeDescriptor> ranges = ranges(Span.ALL);
