@@ -125,7 +125,7 @@ final class Store {
         if (System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        if (sweep.isDue(runs, System.nanoTime()) && space.fits(0)) {
+        if (sweep.isDue(runs, System.nanoTime()) && space.fits(sweep.roomNeeded(runs))) {
             Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
             commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
             sweep.begun(System.nanoTime());

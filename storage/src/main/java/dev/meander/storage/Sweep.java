@@ -88,6 +88,11 @@ final class Sweep {
         return demanded || dead >= Math.max(leastSliceBytes / 4.0, share * (runs.bytes() - dead));
     }
 
+    /** Rows that are not in slices yet exist twice until the end. A sweep that stopped half way would fill the disk. */
+    long roomNeeded(Runs runs) {
+        return Math.min(liveBytes, added(runs));
+    }
+
     void begun(long nowNanos) {
         begunNanos = nowNanos;
         demanded = false;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.meander.geo.Key;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +83,24 @@ class FullDiskTest {
         try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
             model.checkRecovery(driver);
             assertThat(driver.disk.hasRoom()).isFalse();
+        }
+    }
+
+    @Test
+    void aSweepThatWouldFillTheDiskIsNotBegun() throws IOException {
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            for (int batch = 0; batch < 4; batch++) {
+                Changes changes = new Changes();
+                for (int row = 0; row < 1000; row++) {
+                    changes.putRow(new Key(4L * row + batch % 3, 0), new byte[1], new byte[10_000]);
+                }
+                changes.estimateLive(3000, 29_000_000);
+                driver.checkpoint(changes);
+            }
+            File runs = volume.resolve("node/data/runs").toFile();
+            assertThat(driver.runUntil(() -> runs.list().length != 4, Duration.ofSeconds(2)))
+                    .isFalse();
+            assertThat(driver.disk.hasRoom()).isTrue();
         }
     }
 
