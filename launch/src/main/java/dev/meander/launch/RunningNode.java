@@ -51,11 +51,9 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         runtime = NettyRuntime.start("server", security, this::failed);
     }
 
-    /** Only damage gives the data up. Any other cause, a bug or a lack of descriptors, may strike every replica. */
+    /** It halts and touches nothing, since the cause may strike every replica. A bad block is no such failure. */
     private void failed(Throwable failure) {
-        if (failure instanceof DamagedDiskException) {
-            rebuild(Messages.of(failure));
-        } else if (!ended.isDone()) {
+        if (!ended.isDone()) {
             crash.accept(failure);
         }
     }
@@ -80,13 +78,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
             });
             watch = new StallWatch(runtime, stall -> LOG.warn("{}", stall));
         } catch (DamagedDiskException e) {
+            // Without its manifest, or with a hole in its log, no replica knows what it has promised.
             rebuild(Messages.of(e));
         } catch (CompletionException e) {
-            if (!(e.getCause() instanceof DamagedDiskException damage)) {
-                Throwables.throwIfUnchecked(e.getCause() == null ? e : e.getCause());
-                throw e;
-            }
-            rebuild(Messages.of(damage));
+            Throwables.throwIfUnchecked(e.getCause() == null ? e : e.getCause());
+            throw e;
         } catch (RejectedExecutionException e) {
             if (!ended.isDone()) {
                 throw e;

@@ -106,7 +106,9 @@ final class NodeHost implements Host {
 
     @Override
     public DiskState diskState() {
-        return replicas.rollback.state();
+        DiskState.Builder state = replicas.rollback.state().toBuilder();
+        replicas.all().stream().filter(Replica::isQuarantined).forEach(replica -> state.addQuarantined(replica.id()));
+        return state.build();
     }
 
     @Override

@@ -15,11 +15,9 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
-import dev.meander.wire.ClusterStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -63,7 +61,7 @@ class BrokenLinkScenarioTest {
     void aHomeThatCannotReachTheGroundsLeaderGoesThroughAnotherServer(Cut cut) {
         Runnable heal = cut(cut, homeLeader.computer, List.of(groundLeader));
         writesGoOn();
-        assertThat(problems())
+        assertThat(stage.problems())
                 .contains("Broken links, which writes go around: " + homeLeader + " to " + groundLeader + ".");
         heals(heal);
     }
@@ -82,7 +80,8 @@ class BrokenLinkScenarioTest {
         Runnable heal = cut(cut, stage.client.computer, List.of(homeLeader));
         writesGoOn();
         assertThat(stage.client.readNow(Question.get(bike(0))).hits()).hasSize(1);
-        assertThat(problems()).contains("Broken links, which writes go around: some clients to " + homeLeader + ".");
+        assertThat(stage.problems())
+                .contains("Broken links, which writes go around: some clients to " + homeLeader + ".");
         heals(heal);
     }
 
@@ -102,7 +101,7 @@ class BrokenLinkScenarioTest {
         assertThat(write(10)).noneMatch(Outcome::saved);
         assertThat(stage.cluster.total("elections_won")).isEqualTo(elections);
         assertThat(stage.cluster.total("detours")).isZero();
-        assertThat(problems()).noneMatch(problem -> problem.startsWith("Broken links"));
+        assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Broken links"));
         thaws.forEach(Runnable::run);
         stage.finish();
     }
@@ -134,7 +133,7 @@ class BrokenLinkScenarioTest {
         long relayed = stage.cluster.total("calls_relayed");
         assertThat(write(6)).allMatch(Outcome::saved);
         assertThat(stage.cluster.total("calls_relayed")).isEqualTo(relayed);
-        assertThat(problems()).isEmpty();
+        assertThat(stage.problems()).isEmpty();
         stage.finish();
     }
 
@@ -147,13 +146,5 @@ class BrokenLinkScenarioTest {
         }
         stage.cluster.await("the writes to end", 11, () -> outcomes.size() == 10 * seconds);
         return outcomes;
-    }
-
-    private List<String> problems() {
-        CompletableFuture<ClusterStatus> status = stage.client.client.status();
-        stage.cluster.await("a status", 11, status::isDone);
-        return status.join().getProblemsList().stream()
-                .map(ClusterStatus.Problem::getWhat)
-                .toList();
     }
 }

@@ -107,6 +107,7 @@ class DamageScenarioTest {
         assertThat(stage.client.readNow(ALL).error()).isNotNull();
         assertThat(stage.cluster.running())
                 .allMatch(machine -> machine.drive.image.rows(range).size() == left);
+        assertThat(stage.problems()).anyMatch(problem -> problem.startsWith("Ranges whose every copy in reach"));
         Point far = new Point(-33.86, 151.2);
         assertThat(range.contains(key(bike(BIKES), far))).isFalse();
         stage.put(bike(BIKES), far);

@@ -18,10 +18,12 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.World;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A formed cluster in three zones, with one client and one town, for a scripted scenario. */
@@ -122,6 +124,15 @@ final class Stage {
                         .filter(machine -> !holders.contains(machine))
                         .limit(3)
                         .toList());
+    }
+
+    /** What `status` says is wrong. */
+    List<String> problems() {
+        CompletableFuture<ClusterStatus> status = client.client.status();
+        cluster.await("a status", 11, status::isDone);
+        return status.join().getProblemsList().stream()
+                .map(ClusterStatus.Problem::getWhat)
+                .toList();
     }
 
     /** The checks that end every run. Returns the run's counts. */

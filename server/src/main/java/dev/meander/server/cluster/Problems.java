@@ -28,6 +28,8 @@ final class Problems {
     private final Map<Long, ServerState> servers = new HashMap<>();
     private final List<Long> withoutMajority = new ArrayList<>();
     private final Set<String> needed = new TreeSet<>();
+    private final List<Long> withoutWholeCopy = new ArrayList<>();
+    private final List<Long> damaged = new ArrayList<>();
     private final List<Long> held = new ArrayList<>();
     private final List<Long> leaderless = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
@@ -45,7 +47,11 @@ final class Problems {
 
     /** Of the ranges that were inspected. */
     boolean allServe() {
-        return withoutMajority.isEmpty() && held.isEmpty() && leaderless.isEmpty() && tooFew.isEmpty();
+        return withoutMajority.isEmpty()
+                && withoutWholeCopy.isEmpty()
+                && held.isEmpty()
+                && leaderless.isEmpty()
+                && tooFew.isEmpty();
     }
 
     /** Asked once, after every range has been inspected. */
@@ -76,7 +82,7 @@ final class Problems {
                                 + " run and reach each other. If their disks are lost, run `meander recover`.");
     }
 
-    void inspect(RangeState state) {
+    void inspect(RangeState state, int damagedCopies) {
         RangeDescriptor range = state.range();
         int voters = range.getMembers().getVotersCount();
         List<Server> absent = new ArrayList<>();
@@ -98,12 +104,16 @@ final class Problems {
             absent.stream()
                     .filter(server -> server.getState() != Server.State.GONE && !disks.containsKey(server.getId()))
                     .forEach(server -> needed.add(nameOf(server.getId())));
+        } else if (damagedCopies + absent.size() >= voters) {
+            withoutWholeCopy.add(range.getId());
         } else if (range.getHeldBy() != 0) {
             held.add(range.getId());
         } else if (voters < policy.minReplicas()) {
             tooFew.add(range.getId());
         } else if (state.leader() == 0 || (RangeKind.of(range) == RangeKind.GROUND && range.getReadersCount() == 0)) {
             leaderless.add(range.getId());
+        } else if (damagedCopies > 0) {
+            damaged.add(range.getId());
         } else if (!absent.isEmpty()) {
             noSpare.add(range.getId());
         } else if (shares) {
@@ -146,6 +156,14 @@ final class Problems {
 
     private void addRangeProblems(boolean tiled) {
         add(withoutMajority, "Ranges without a majority, whose queries and writes fail", bringBack(needed));
+        add(
+                withoutWholeCopy,
+                "Ranges whose every copy in reach is damaged, so that their queries and writes fail",
+                "Start any server that is down. If that cannot be done, run `meander recover`.");
+        add(
+                damaged,
+                "Ranges with a damaged copy, which is being replaced",
+                "Check the disk of the server whose log names them.");
         add(
                 held,
                 "Ranges that a recovery has taken out of service",

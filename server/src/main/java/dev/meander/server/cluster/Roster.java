@@ -1,5 +1,7 @@
 package dev.meander.server.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
@@ -164,6 +166,16 @@ final class Roster {
                 .map(member -> new ServerState(
                         member.server, isUp(member, now), !member.full, (now - member.servedNanos) / Timing.MILLI))
                 .toList();
+    }
+
+    /** A range's id, once for each server that is up and has a damaged copy of it. */
+    Multiset<Long> quarantined() {
+        long now = host.loop().nanos();
+        Multiset<Long> ranges = HashMultiset.create();
+        inOrder.stream()
+                .filter(member -> isUp(member, now))
+                .forEach(member -> ranges.addAll(member.disk.getQuarantinedList()));
+        return ranges;
     }
 
     /** By node id: the servers that run, and may not use their disks. */

@@ -3,6 +3,7 @@ package dev.meander.server.cluster;
 import static dev.meander.server.cluster.ClusterService.answered;
 import static dev.meander.server.cluster.ClusterService.failed;
 
+import com.google.common.collect.Multiset;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
 import dev.meander.wire.ClusterStatus;
@@ -68,13 +69,14 @@ final class Statuses {
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
         Problems problems = new Problems(policy, servers, roster.brokenLinks(), roster.unconfirmed());
+        Multiset<Long> quarantined = roster.quarantined();
         ledger.view(view -> Slices.each(
                 host.loop(),
                 view.ranges(),
                 RANGES_PER_SLICE,
                 range -> {
                     report.add(range);
-                    problems.inspect(range);
+                    problems.inspect(range, quarantined.count(range.range().getId()));
                 },
                 () -> publish(report.current(problems, view.tiled(), planned, Timing.silence(host.map())))));
     }
