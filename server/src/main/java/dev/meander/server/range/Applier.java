@@ -57,7 +57,7 @@ final class Applier {
             applied++;
             replicas.persistence.changed(replica);
             Object result = apply(entry, command);
-            replica.reader.lease.applied(applied);
+            replica.lease.applied();
             if (leadership != null) {
                 leadership.applied(applied, result);
             }

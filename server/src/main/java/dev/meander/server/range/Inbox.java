@@ -5,6 +5,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.range.Replica.Standing;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Grant;
+import dev.meander.wire.MergeSignal;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RangeHint;
@@ -41,7 +42,7 @@ final class Inbox {
         for (Grant grant : batch.getGrantsList()) {
             Replica replica = replicas.get(grant.getRange());
             if (replica != null && replica.self() == grant.getTo()) {
-                replica.reader.receive(grant, replicas.peers.get(batch.getFrom()));
+                replica.lease.receive(grant, replicas.peers.get(batch.getFrom()).epochs());
             }
         }
         for (RangeHint hint : batch.getHintsList()) {
@@ -58,7 +59,26 @@ final class Inbox {
                 replicas.snapshotSender.send(replica, absent.getReplica());
             }
         }
-        batch.getMergesList().forEach(signal -> Merger.receive(replicas, batch.getFrom(), signal));
+        batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));
+    }
+
+    private void deliver(MergeSignal signal, long sender) {
+        Replica replica =
+                replicas.get(signal.getKind() == MergeSignal.Kind.FROZEN ? signal.getLeft() : signal.getRight());
+        if (replica == null) {
+            return;
+        }
+        replica.leadership().ifPresent(leader -> leader.receive(signal, sender));
+        if (signal.getKind() == MergeSignal.Kind.FREEZE) {
+            replica.reportFrozen();
+        } else if (signal.getKind() == MergeSignal.Kind.THAW) {
+            long leader = Ids.nodeOf(replica.raft().leader());
+            if (leader != 0 && leader != sender && !replica.raft().isLeader()) {
+                // The link between the two leaders may have broken since the freeze.
+                replicas.peers.to(leader).addMerges(signal);
+            }
+            replicas.peers.to(sender).addHints(replica.hint());
+        }
     }
 
     private void deliver(RaftMessage message) {

@@ -1,14 +1,28 @@
 package dev.meander.server.range;
 
+import static com.google.common.base.Preconditions.checkState;
+import static dev.meander.server.base.Counters.Event.LEASES_WAITED_OUT;
+import static dev.meander.server.base.Counters.Event.READERS_DROPPED;
+
 import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
+import dev.meander.server.config.Setting;
+import dev.meander.server.lease.LeaseGrantor;
+import dev.meander.server.reconfig.RangeMerge;
+import dev.meander.server.reconfig.RangeSplit;
+import dev.meander.server.reconfig.Reconfiguration;
+import dev.meander.server.reconfig.ReplicaMove;
+import dev.meander.server.reconfig.Step;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Grant;
 import dev.meander.wire.Members;
+import dev.meander.wire.MergeSignal;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReaderReport;
@@ -17,9 +31,12 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long MAX_UNAPPLIED_BYTES = Heap.share(32 << 20, 64);
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
@@ -44,12 +61,13 @@ public final class Leadership {
     private record Confirmation(long round, long index, Runnable confirmed, Runnable lost) {}
 
     final SplitPolicy splitPolicy;
-    final Merger merger;
+    final LeaseGrantor grantor;
 
     private final Replica replica;
     private final Raft raft;
-    private final Grants grants;
-    private final Mover mover;
+    private final Services services;
+    private final Peers peers;
+    private final Reconfigurer reconfigurer;
     private final Retention retention;
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
@@ -68,9 +86,11 @@ public final class Leadership {
         this.replica = replica;
         this.raft = replica.raft();
         this.beganNanos = electedNanos;
-        this.grants = new Grants(replica, electedNanos);
-        this.mover = new Mover(replica, this);
-        this.merger = new Merger(replica, this);
+        this.services = replica.services();
+        this.peers = replica.peers();
+        this.grantor = new LeaseGrantor(
+                replica, replica.quiescence, new GrantingLeader(), services.loop()::nanos, electedNanos);
+        this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, replica.replicas()::get);
         this.splitPolicy = new SplitPolicy(replica);
         this.freeze = new Freeze(replica);
         this.retention = new Retention(replica, this);
@@ -136,12 +156,12 @@ public final class Leadership {
             return;
         }
         switch (order.getActionCase()) {
-            case MOVE -> mover.begin(order.getMove());
+            case MOVE -> take(reconfigurer.beginMove(order.getMove()));
             case SPLIT -> split(keysFor(order.getSplit()));
-            case MERGE -> merger.begin(order.getMerge());
+            case MERGE -> take(reconfigurer.beginMerge(order.getMerge()));
             case LEAD -> {
                 orderedSuccessor = OptionalLong.of(order.getLead());
-                handOverIfOrdered(replica.services().loop().nanos());
+                handOverIfOrdered(services.loop().nanos());
             }
             case ACTION_NOT_SET -> {}
         }
@@ -159,7 +179,7 @@ public final class Leadership {
     /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
     boolean handOver(long node) {
         // A successor would begin the wait for that reader's lease all over again.
-        if (hasSilentReader() && !replica.peers().shouldHandOver()) {
+        if (hasSilentReader() && !peers.shouldHandOver()) {
             return false;
         }
         long best = 0;
@@ -169,7 +189,7 @@ public final class Leadership {
                     && (node == 0 || Ids.nodeOf(voter) == node)
                     && raft.isActive(voter)
                     && !raft.needsSnapshot(voter)
-                    && replica.peers().canLead(Ids.nodeOf(voter));
+                    && peers.canLead(Ids.nodeOf(voter));
             if (fit && (best == 0 || isBetterSuccessor(voter, best))) {
                 best = voter;
             }
@@ -184,13 +204,12 @@ public final class Leadership {
     /** A range that is moving goes to its newest member, as the older ones may be the next to leave. */
     private boolean isBetterSuccessor(long voter, long other) {
         return replica.descriptor().getLeaving() == replica.self()
-                ? Mover.joinedAt(voter) > Mover.joinedAt(other)
+                ? ReplicaMove.joinedAt(voter) > ReplicaMove.joinedAt(other)
                 : raft.match(voter) > raft.match(other);
     }
 
     private boolean hasSilentReader() {
-        return replica.descriptor().getReadersList().stream()
-                .anyMatch(reader -> replica.peers().isOverdue(Ids.nodeOf(reader)));
+        return replica.descriptor().getReadersList().stream().anyMatch(reader -> peers.isOverdue(Ids.nodeOf(reader)));
     }
 
     /** Whether a change of the descriptor may be proposed. */
@@ -200,21 +219,29 @@ public final class Leadership {
 
     /** Whether a move, split or merge may begin. */
     boolean isSteady() {
-        return mayReshape() && isSteady(replica.descriptor());
+        return mayReshape() && Reconfiguration.isSteady(replica.descriptor());
     }
 
-    static boolean isSteady(RangeDescriptor range) {
-        return range.getJoining() == 0
-                && range.getLeaving() == 0
-                && range.getMembers().getLearnersCount() == 0
-                && range.getMembers().getOldVotersCount() == 0
-                && !range.hasMerge()
-                && range.getFrozenInto() == 0;
+    void take(Step step) {
+        checkState(mayReshape() || step instanceof Step.Wait, "range %s has a change under way", replica.id());
+        switch (step) {
+            case Step.Wait _ -> {}
+            case Step.HandOver _ -> handOver(0);
+            case Step.Signal(MergeSignal signal) ->
+                RangeMerge.nodes(replica.descriptor())
+                        .forEach(node -> peers.to(node).addMerges(signal));
+            case Step.Propose(Command command) -> reshape(command);
+            case Step.ChangeMembers(Members members) -> {
+                replica.quiescence.endEpochs();
+                reshapeIndex = Math.max(reshapeIndex, raft.proposeMembers(members));
+                replica.wake();
+            }
+        }
     }
 
-    void reshape(Command command) {
+    private void reshape(Command command) {
         // A standing grant would outlive the descriptor that it was made for.
-        replica.contacts.breakPledges();
+        replica.quiescence.endEpochs();
         if (propose(command, result -> {}, () -> {})) {
             reshapeIndex = raft.lastIndex();
             if (command.getRedescribe().getFrozenInto() != 0) {
@@ -223,40 +250,40 @@ public final class Leadership {
         }
     }
 
-    void changeMembers(Members.Builder members) {
-        replica.contacts.breakPledges();
-        reshapeIndex = Math.max(reshapeIndex, raft.proposeMembers(members.build()));
-        replica.wake();
+    void receive(MergeSignal signal, long sender) {
+        if (signal.getKind() != MergeSignal.Kind.FROZEN) {
+            take(mayReshape() ? reconfigurer.answer(signal) : Step.WAIT);
+        } else if (reconfigurer.frozenOn(sender, signal)) {
+            reviewDue = true;
+            replica.wake();
+        }
     }
 
     void receive(ReaderReport report) {
-        grants.receive(report);
+        grantor.receive(report);
         reviewDue |= report.getReleasedAt() != 0
                 || (report.getTicket() != 0
                         && !replica.descriptor().getReadersList().contains(report.getFrom()));
         replica.wake();
     }
 
-    /** Whether this replica may now renew its own lease. If so, that is accounted for. */
-    boolean grantItself() {
-        return grants.grantLeader();
-    }
-
     double readMicros() {
-        return grants.readMicros(replica.services().loop().nanos());
+        return grantor.readMicros(services.loop().nanos());
     }
 
     void tick(long nowNanos) {
-        grants.tick(nowNanos);
+        if (grantor.tick(nowNanos)) {
+            services.counters().count(LEASES_WAITED_OUT);
+        }
         freeze.tick();
-        retention.tick(nowNanos, grants.complete());
-        splitPolicy.tick(nowNanos, grants.readMicros(nowNanos));
+        retention.tick(nowNanos, grantor.complete());
+        splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
-        if (replica.peers().shouldHandOver()) {
+        if (peers.shouldHandOver()) {
             handOver(0);
         } else if (isSteady()) {
-            split(splitPolicy.choose(nowNanos, grants.readMicros(nowNanos)));
+            split(splitPolicy.choose(nowNanos, grantor.readMicros(nowNanos)));
         }
     }
 
@@ -267,7 +294,7 @@ public final class Leadership {
                 && confirmations.element().index <= replica.applied()) {
             confirmations.remove().confirmed.run();
         }
-        long complete = grants.complete();
+        long complete = grantor.complete();
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
             replica.replicas().pulse.settled(1);
@@ -283,30 +310,42 @@ public final class Leadership {
 
     /** Takes the next step of whatever the descriptor says is in progress, whichever leader began it. */
     private void review(long nowNanos) {
-        RangeDescriptor range = replica.descriptor();
-        if (range.hasMerge()) {
-            merger.step(nowNanos);
-        }
-        // A merge applies only to the generations that it was agreed for.
-        boolean pinned = range.getFrozenInto() != 0
-                || (range.hasMerge() && !range.getMerge().getAbandoned());
-        if (pinned || !mayReshape()) {
+        take(reconfigurer.nextOfMerge(nowNanos));
+        if (Reconfiguration.isPinned(replica.descriptor()) || !mayReshape()) {
             return;
         }
-        if (replica.kind() != RangeKind.GROUND || !grants.reviseReaders(nowNanos)) {
-            mover.step(nowNanos);
+        List<Long> readers = replica.kind() == RangeKind.GROUND ? grantor.reviseReaders(nowNanos) : null;
+        take(readers == null ? reconfigurer.nextOfMove(nowNanos) : listReaders(readers));
+    }
+
+    private Step listReaders(List<Long> readers) {
+        RangeDescriptor range = replica.descriptor();
+        for (long reader : range.getReadersList()) {
+            if (!readers.contains(reader)) {
+                services.counters().count(READERS_DROPPED);
+                if (reader != range.getLeaving()) {
+                    LOG.info(
+                            "range {} stops waiting for {}, which is slow or away",
+                            replica.id(),
+                            services.nameOf(Ids.nodeOf(reader)));
+                }
+            }
         }
+        return Step.redescribe(range.toBuilder().clearReaders().addAllReaders(readers));
     }
 
     private List<Key> keysFor(Order.Split split) {
         return split.getWays() == 0
                 ? split.getKeysList().stream().map(Wire::key).toList()
-                : splitPolicy.byLoad(split.getWays(), replica.services().loop().nanos(), readMicros());
+                : splitPolicy.byLoad(split.getWays(), services.loop().nanos(), readMicros());
     }
 
     private void split(List<Key> keys) {
-        if (!keys.isEmpty() && replica.kind() != RangeKind.CONTROL && replica.replicated()) {
-            Reshaping.planSplit(replica, keys).ifPresent(this::reshape);
+        if (!keys.isEmpty() && replica.replicated()) {
+            take(RangeSplit.begin(
+                    replica.descriptor(),
+                    keys,
+                    () -> Ids.newRange(services.loop().random())));
         }
     }
 
@@ -338,8 +377,32 @@ public final class Leadership {
         Members members = replica.descriptor().getMembers();
         int full = 0;
         for (int i = 0; i < members.getVotersCount(); i++) {
-            full += replica.peers().isFull(Ids.nodeOf(members.getVoters(i))) ? 1 : 0;
+            full += peers.isFull(Ids.nodeOf(members.getVoters(i))) ? 1 : 0;
         }
         return 2 * full < members.getVotersCount();
+    }
+
+    private final class GrantingLeader implements LeaseGrantor.Leader {
+        @Override
+        public boolean isEligible(long member) {
+            return replica.replicated()
+                    && (member == replica.self() || services.settings().get(Setting.FOLLOWER_READS) == 1)
+                    && !peers.isStopping(Ids.nodeOf(member));
+        }
+
+        @Override
+        public boolean isSteady() {
+            return Leadership.this.isSteady();
+        }
+
+        @Override
+        public void confirm(Runnable confirmed) {
+            Leadership.this.confirm(confirmed, () -> {});
+        }
+
+        @Override
+        public void send(Grant.Builder grant) {
+            peers.to(Ids.nodeOf(grant.getTo())).addGrants(grant);
+        }
     }
 }

@@ -4,7 +4,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Offers;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
-import dev.meander.server.range.Peers.Urgency;
+import dev.meander.server.base.Urgency;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 
@@ -64,7 +64,7 @@ final class Outlet implements Output {
         if (raft.isLeader()) {
             message.setComplete(replica.complete()).setLogBase(raft.baseIndex());
         }
-        replica.contacts.stamp(message);
+        replica.quiescence.stamp(message);
         Urgency urgency = message.getRejected() ? Urgency.ROUND : urgency(message);
         replica.peers().send(message.setUnhurried(urgency != Urgency.ROUND).build(), urgency);
     }

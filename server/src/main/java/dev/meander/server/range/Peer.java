@@ -1,20 +1,23 @@
 package dev.meander.server.range;
 
+import dev.meander.server.base.Cadence;
+import dev.meander.server.lease.Epochs;
+import dev.meander.server.lease.Quiescence;
 import dev.meander.wire.PeerBatch;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this server knows of another: when it was heard, how late it tends to be, and the pledges between the two.
+ * What this server knows of another: when it was heard, how late it tends to be, and the epochs between the two.
  * Silence is counted in ticks, of which a stall of this server's own loop makes only one.
  */
-final class Peer {
+final class Peer implements Quiescence.Peer {
     static final long NEVER = Long.MIN_VALUE / 2;
     private static final int LATENESS_MEMORY_TICKS = 100;
 
     final long node;
     private final Cadence cadence;
-    private final RandomGenerator random;
+    private final Epochs epochs;
 
     PeerBatch.@Nullable Builder batch;
     int batchBytes;
@@ -31,8 +34,6 @@ final class Peer {
     boolean stopping;
     boolean diskSlow;
 
-    private Pledge pledge;
-    private Backing backing = new Backing(0);
     /** Something that idle replicas rely on has changed. */
     private boolean changed;
 
@@ -46,27 +47,16 @@ final class Peer {
     Peer(long node, Cadence cadence, RandomGenerator random) {
         this.node = node;
         this.cadence = cadence;
-        this.random = random;
-        this.pledge = newPledge();
+        this.epochs = new Epochs(random);
     }
 
-    /** The pledge that is in force. */
-    Pledge pledge() {
-        if (pledge.broken) {
-            pledge = newPledge();
-            changed = true;
-        }
-        return pledge;
+    @Override
+    public Epochs epochs() {
+        return epochs;
     }
 
-    /** Null unless that is the epoch of its last batch. */
-    @Nullable
-    Backing backing(long epoch) {
-        return epoch != 0 && epoch == backing.epoch ? backing : null;
-    }
-
-    /** A replica here leads or follows one there, so each server expects the other's beats. */
-    void share(long tick) {
+    @Override
+    public void share(long tick) {
         if (!isShared(tick)) {
             sharedSinceTick = tick;
         }
@@ -87,21 +77,21 @@ final class Peer {
     }
 
     /** Silence that is not held against it, because it has lately been late and yet alive. */
-    int lateTicks(long tick) {
+    @Override
+    public int lateTicks(long tick) {
         return tick < lateUntilTick ? lateTicks : 0;
     }
 
     /** Whether idle replicas may go on skipping ticks. Asking clears the news. */
     boolean takeCalm(long tick) {
-        pledge();
-        boolean calm = !changed && !isOverdue(tick);
+        boolean calm = !epochs.takeChanged() && !changed && !isOverdue(tick);
         changed = false;
         return calm;
     }
 
     void sign(PeerBatch.Builder outgoing, long nowNanos) {
         sentNanos = nowNanos;
-        outgoing.setEpoch(pledge().epoch).setSentNanos(nowNanos);
+        outgoing.setEpoch(epochs.number()).setSentNanos(nowNanos);
         if (boot != 0) {
             outgoing.setEchoBoot(boot).setEchoNanos(clockNanos).setHeldNanos(nowNanos - heardNanos);
         }
@@ -116,14 +106,7 @@ final class Peer {
         clockNanos = incoming.getSentNanos();
         heardNanos = nowNanos;
         heardTick = tick;
-        pledge().backedNanos = nowNanos;
-        if (backing.epoch != incoming.getEpoch()) {
-            backing.ended = true;
-            backing = new Backing(incoming.getEpoch());
-            changed = true;
-        }
-        backing.heardTick = tick;
-        backing.confirmedNanos = Math.max(backing.confirmedNanos, echoNanos);
+        epochs.heard(incoming.getEpoch(), echoNanos, nowNanos, tick);
         changed |= stopping != incoming.getStopping();
         full = incoming.getDiskFull();
         stopping = incoming.getStopping();
@@ -137,9 +120,5 @@ final class Peer {
             lateTicks = Math.clamp(2 * late, lateTicks(tick), cadence.election() * 3 / 4);
             lateUntilTick = tick + LATENESS_MEMORY_TICKS;
         }
-    }
-
-    private Pledge newPledge() {
-        return new Pledge(random.nextLong(1, Long.MAX_VALUE), heardNanos);
     }
 }

@@ -3,8 +3,9 @@ package dev.meander.server.range;
 import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
 import dev.meander.protocol.Ids;
+import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Services;
-import dev.meander.server.config.Setting;
+import dev.meander.server.base.Urgency;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
@@ -18,13 +19,6 @@ import java.util.Map;
 final class Peers {
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final long RECONNECT_NANOS = 3_000_000_000L;
-
-    /** When a message leaves, if no other takes it along before. */
-    enum Urgency {
-        ROUND,
-        TICK,
-        BEAT
-    }
 
     private final Replicas replicas;
     private final Services services;
@@ -154,7 +148,7 @@ final class Peers {
     /** Sends what is due, and a sign of life where nothing else has gone. Returns whether idle replicas may rest. */
     boolean tick(long nowNanos) {
         long tick = replicas.ticks();
-        long tickNanos = services.settings().nanos(Setting.TICK_MS);
+        long tickNanos = cadence.tickNanos();
         long beatNanos = cadence.beat() * tickNanos - tickNanos / 2;
         boolean calm = !shouldHandOver();
         for (Peer peer : peers.values()) {

@@ -194,7 +194,7 @@ public final class Persistence {
         if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
             log(replica, RaftState.getDefaultInstance(), () -> {
                 replica.savedGeneration = range.getGeneration();
-                Merger.reportFrozen(replica);
+                replica.reportFrozen();
             });
             flushLog();
         }

@@ -6,23 +6,32 @@ import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Loop;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Arrival;
+import dev.meander.server.base.Cadence;
+import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.Urgency;
 import dev.meander.server.config.Setting;
-import dev.meander.wire.Command;
+import dev.meander.server.lease.LeaseHolder;
+import dev.meander.server.lease.Quiescence;
+import dev.meander.server.reconfig.RangeMerge;
+import dev.meander.server.reconfig.Step;
 import dev.meander.wire.Failure;
+import dev.meander.wire.MergeSignal;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
+import dev.meander.wire.ReaderReport;
 import dev.meander.wire.ReplicaRecord;
 import java.util.Optional;
 
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
-public final class Replica {
+public final class Replica implements Member {
     /** Why a replica takes no part in its group. */
     enum Standing {
         ACTIVE,
@@ -43,8 +52,8 @@ public final class Replica {
     private final Applier applier;
     private final Outlet outlet;
     private final Role role;
-    final Contacts contacts;
-    final Reader reader;
+    final Quiescence quiescence;
+    final LeaseHolder lease;
     final LogKeeper logKeeper = new LogKeeper(this);
 
     private RangeDescriptor descriptor;
@@ -81,8 +90,9 @@ public final class Replica {
                 descriptor.getMembers(),
                 replicas.cadence.election(),
                 services.loop().random());
-        this.contacts = new Contacts(this);
-        this.reader = new Reader(this);
+        Loop loop = services.loop();
+        this.quiescence = new Quiescence(this, replicas.cadence, replicas.peers::get, loop::nanos);
+        this.lease = new LeaseHolder(this, quiescence, new LeaseOwner(), replicas.cadence, loop::nanos, loop.random());
         this.applier = new Applier(this, record.getRaft().getBaseIndex());
         this.outlet = new Outlet(this);
         this.role = new Role(this);
@@ -92,6 +102,7 @@ public final class Replica {
         return descriptor.getId();
     }
 
+    @Override
     public RangeDescriptor descriptor() {
         return descriptor;
     }
@@ -108,6 +119,7 @@ public final class Replica {
         return state;
     }
 
+    @Override
     public long applied() {
         return applier.applied();
     }
@@ -124,18 +136,25 @@ public final class Replica {
 
     /** Until when it may answer, by this server's clock. */
     public long leaseEndNanos() {
-        long own = isQuarantined() ? 0 : reader.lease.endNanos();
-        return descriptor.getFrozenInto() == 0 ? own : Math.min(own, Merger.holdsUpWritesUntil(this));
+        long own = isQuarantined() ? 0 : lease.endNanos();
+        if (descriptor.getFrozenInto() == 0) {
+            return own;
+        }
+        // The merged range's writes wait only for the absorbing replica's lease.
+        Replica left = replicas.get(descriptor.getFrozenInto());
+        return left != null && RangeMerge.mayYetAbsorb(left.descriptor, descriptor)
+                ? Math.min(own, left.lease.endNanos())
+                : 0;
     }
 
     /** Whether its lease is recent enough for this request. If not, it asks for a newer, and runs the task on getting it. */
     public boolean covers(Arrival arrival, Runnable onRenewed) {
         boolean covers = arrival.isCoveredBy(leaseEndNanos(), leaseNanos());
         if (!covers) {
-            reader.renewAfter(arrival.nanos(), onRenewed);
+            renewAfter(arrival.nanos(), onRenewed);
             Replica absorbing = replicas.get(descriptor.getFrozenInto());
             if (absorbing != null) {
-                absorbing.reader.renewAfter(arrival.nanos(), onRenewed);
+                absorbing.renewAfter(arrival.nanos(), onRenewed);
             }
         }
         return covers;
@@ -159,7 +178,7 @@ public final class Replica {
     public void recordRead(Area area, double micros, double repeatedMicros) {
         usedNanos = services.loop().nanos();
         replicas.stir(this);
-        reader.readMicros.add(micros);
+        lease.readMicros.add(micros);
         if (area instanceof Circle circle) {
             leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle, micros, repeatedMicros));
         }
@@ -227,25 +246,24 @@ public final class Replica {
         return replicas.peers;
     }
 
-    Raft raft() {
+    @Override
+    public Raft raft() {
         return raft;
     }
 
-    long self() {
+    @Override
+    public long self() {
         return self;
     }
 
     /** How far the log is known to be complete: no replica can answer without it. */
+    @Override
     public long complete() {
         return complete;
     }
 
     long appliedTerm() {
         return raft.termAt(applied());
-    }
-
-    public long leaseNanos() {
-        return descriptor.getLeaseMs() * 1_000_000L;
     }
 
     /** Whether a recovery has taken the range out of service. */
@@ -273,10 +291,25 @@ public final class Replica {
 
     /** As leader, proposes the next generation of the descriptor. */
     void redescribe(RangeDescriptor.Builder next) {
-        next.setGeneration(descriptor.getGeneration() + 1);
-        leadership()
-                .orElseThrow()
-                .reshape(Command.newBuilder().setRedescribe(next).build());
+        leadership().orElseThrow().take(Step.redescribe(next.setGeneration(descriptor.getGeneration())));
+    }
+
+    private void renewAfter(long arrivedNanos, Runnable onRenewed) {
+        if (lease.renewAfter(arrivedNanos, onRenewed)) {
+            wake();
+        }
+    }
+
+    /** Tells the absorbing range's leader, if this replica's freeze is on the disk. */
+    void reportFrozen() {
+        Replica left = replicas.get(descriptor.getFrozenInto());
+        if (left != null && left.raft.leader() != 0 && savedGeneration == descriptor.getGeneration()) {
+            peers().to(Ids.nodeOf(left.raft.leader()))
+                    .addMerges(MergeSignal.newBuilder()
+                            .setKind(MergeSignal.Kind.FROZEN)
+                            .setLeft(left.id())
+                            .setLeftGeneration(descriptor.getFrozenAt()));
+        }
     }
 
     void wake() {
@@ -291,23 +324,25 @@ public final class Replica {
             return;
         }
         raft.step(message);
-        contacts.received(message);
+        quiescence.received(message, replicas.ticks());
         outlet.received(message);
         if (message.getFrom() == raft.leader()) {
             complete = Math.max(complete, message.getComplete());
             leaderLogBase = message.getLogBase();
-            if (message.getType() == RaftMessage.Type.HEARTBEAT) {
-                reader.heartbeat(message);
+            if (message.getType() == RaftMessage.Type.HEARTBEAT && kind == RangeKind.GROUND) {
+                lease.heard(message);
             }
         }
         wake();
     }
 
     void tick(long nowNanos) {
-        boolean settled = contacts.tick();
+        int stride =
+                kind == RangeKind.CONTROL ? Cadence.controlTicks(services.map().serverCount()) : 1;
+        boolean settled = quiescence.tick(replicas.ticks(), stride);
         role.tick(nowNanos);
         if (kind == RangeKind.GROUND) {
-            settled &= reader.tick(nowNanos);
+            settled &= lease.tick(nowNanos, replicas.ticks());
         }
         leadership().ifPresent(leader -> leader.tick(nowNanos));
         long dropTo = Math.min(applied(), leaderLogBase);
@@ -328,7 +363,7 @@ public final class Replica {
     /** Does all that the last inputs have made possible. */
     void advance() {
         long now = services.loop().nanos();
-        contacts.follow();
+        quiescence.follow();
         role.follow(now);
         applier.applyCommitted(now);
         if (standing != Standing.ACTIVE) {
@@ -338,7 +373,7 @@ public final class Replica {
         complete = Math.max(complete, role.lead(now));
         state.progressed(applied(), complete, now);
         if (kind == RangeKind.GROUND) {
-            reader.progressed();
+            lease.progressed();
         }
         outlet.flush();
     }
@@ -396,13 +431,30 @@ public final class Replica {
     /** Stops taking part in its group, and answering. */
     void withdraw(Standing why) {
         standing = why;
-        reader.lease.giveUp();
+        lease.giveUp();
         resign();
     }
 
     /** Gives up its leadership and its ties. */
     void resign() {
-        contacts.cut();
+        quiescence.cut();
         role.resign();
+    }
+
+    private final class LeaseOwner implements LeaseHolder.Owner {
+        @Override
+        public boolean grantItself() {
+            return leadership().filter(leader -> leader.grantor.grantItself()).isPresent();
+        }
+
+        @Override
+        public boolean awaitsRows() {
+            return replicas.residency.isAwaited(Replica.this);
+        }
+
+        @Override
+        public void send(long leader, ReaderReport.Builder report, Urgency urgency) {
+            peers().to(Ids.nodeOf(leader), urgency).addReports(report);
+        }
     }
 }

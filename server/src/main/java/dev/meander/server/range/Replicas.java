@@ -11,7 +11,9 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.Urgency;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.Replica.Standing;
 import dev.meander.server.rollback.DiskPeers;
@@ -453,7 +455,7 @@ public final class Replicas {
 
         @Override
         public PeerBatch.Builder batchTo(long node, boolean urgent) {
-            return peers.to(node, urgent ? Peers.Urgency.ROUND : Peers.Urgency.BEAT);
+            return peers.to(node, urgent ? Urgency.ROUND : Urgency.BEAT);
         }
 
         @Override

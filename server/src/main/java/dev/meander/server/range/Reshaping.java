@@ -3,60 +3,18 @@ package dev.meander.server.range;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.meander.geo.Key;
-import dev.meander.geo.Span;
-import dev.meander.protocol.Ids;
-import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.Command;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
-import dev.meander.wire.SplitCommand;
 import java.util.List;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a split or a merge does to the replicas on one server. No row moves: rows are stored by key, not by range. */
 final class Reshaping {
     private static final Logger LOG = LoggerFactory.getLogger(Reshaping.class);
-    private static final int MAX_CUTS = 64;
 
     private Reshaping() {}
-
-    /** The entry that cuts the range at those of the keys that lie inside it. */
-    static Optional<Command> planSplit(Replica replica, List<Key> keys) {
-        Span span = replica.span();
-        List<Key> inside = keys.stream()
-                .map(key -> replica.kind() == RangeKind.HOME ? new Key(key.cell(), 0) : key)
-                .filter(key -> span.start().isBefore(key) && key.isBefore(span.end()) && key.hash() >= 0)
-                .sorted()
-                .distinct()
-                .toList();
-        if (inside.isEmpty()) {
-            return Optional.empty();
-        }
-        int cuts = Math.min(inside.size(), MAX_CUTS);
-        RangeDescriptor range = replica.descriptor();
-        SplitCommand.Builder split = SplitCommand.newBuilder();
-        Key start = span.start();
-        for (int i = 0; i <= cuts; i++) {
-            Key end = i == cuts ? span.end() : inside.get((2 * i + 1) * inside.size() / (2 * cuts));
-            RangeDescriptor.Builder part =
-                    range.toBuilder().setSpan(Wire.of(new Span(start, end))).setGeneration(range.getGeneration() + 1);
-            if (i == 0) {
-                part.setSplits(range.getSplits() + cuts);
-            } else {
-                part.setId(Ids.newRange(replica.services().loop().random()))
-                        .clearSplits()
-                        .clearMerges()
-                        .clearMoves();
-            }
-            split.addParts(part);
-            start = end;
-        }
-        return Optional.of(Command.newBuilder().setSplit(split).build());
-    }
 
     static void split(Replica parent, List<RangeDescriptor> parts) {
         Replicas replicas = parent.replicas();
@@ -69,7 +27,7 @@ final class Reshaping {
                     parent.state().items());
         }
         parent.describe(parts.getFirst());
-        parent.reader.readMicros.restart(parent.services().loop().nanos());
+        parent.lease.readMicros.restart(parent.services().loop().nanos());
         // A crowd's writes cost their leader most, so its pieces start out led by all who are known to be alive.
         List<Long> leaders = parent.state().items() > 0 ? parent.descriptor().getReadersList() : List.of();
         for (int i = parts.size() - 1; i > 0; i--) {
@@ -81,7 +39,7 @@ final class Reshaping {
                 continue;
             }
             Replica child = replicas.create(Replicas.newborn(part, parent.self()), state, campaign);
-            child.reader.lease.inherit(parent.reader.lease);
+            child.lease.inherit(parent.lease);
             child.usedNanos = parent.usedNanos;
         }
     }

@@ -131,6 +131,6 @@ public final class Strain {
         double writes = replica.leadership()
                 .map(leader -> leader.splitPolicy.writesPerSecond())
                 .orElse(0.0);
-        return new Traffic(writes, replica.reader.readMicros.perSecond()).totalWork();
+        return new Traffic(writes, replica.lease.readMicros.perSecond()).totalWork();
     }
 }

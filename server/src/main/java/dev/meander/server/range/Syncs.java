@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.Cadence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,4 +1,4 @@
-package dev.meander.server.range;
+package dev.meander.server.base;
 
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
@@ -9,7 +9,7 @@ import dev.meander.server.config.Settings;
  * @param beat the longest silence towards a peer that shares a range; three fit in an election and six in a lease
  * @param turn between the turns of an idle replica; four fit in a lease
  */
-record Cadence(int election, int beat, int turn) {
+public record Cadence(long tickNanos, int election, int beat, int turn) {
     private static final int SERVERS_PER_CONTROL_TICK = 250;
     private static final int MAX_CONTROL_TICKS = 5;
 
@@ -17,13 +17,17 @@ record Cadence(int election, int beat, int turn) {
      * How many ticks make one of the control range's Raft. Its messages can queue behind a report from every server,
      * and an election only adds reports. No query or write waits for it.
      */
-    static int controlTicks(int servers) {
+    public static int controlTicks(int servers) {
         return Math.min(MAX_CONTROL_TICKS, 1 + servers / SERVERS_PER_CONTROL_TICK);
     }
 
-    static Cadence of(Settings settings) {
+    public static Cadence of(Settings settings) {
         int election = (int) settings.get(Setting.ELECTION_TICKS);
         long lease = settings.get(Setting.LEASE_MS) / settings.get(Setting.TICK_MS);
-        return new Cadence(election, Math.clamp(Math.min(election / 3, lease / 6), 1, 3), Math.clamp(lease / 4, 1, 5));
+        return new Cadence(
+                settings.nanos(Setting.TICK_MS),
+                election,
+                Math.clamp(Math.min(election / 3, lease / 6), 1, 3),
+                Math.clamp(lease / 4, 1, 5));
     }
 }

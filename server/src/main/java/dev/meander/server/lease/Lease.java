@@ -1,19 +1,18 @@
-package dev.meander.server.range;
+package dev.meander.server.lease;
 
 import java.util.ArrayDeque;
 
-/**
- * A replica's right to answer: grants, each good once its index is applied and until one term after it was asked for.
- */
+/** A replica's right to answer: its grants, each good from when its index is applied until its end. */
 final class Lease {
     private static final int MAX_WAITING = 16;
 
     private record Waiting(long index, long endNanos) {}
 
+    /** Grants whose index has yet to be applied, oldest first. Dropping one only shortens the lease. */
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
-    /** Query threads read it, so it rises only once the rows that it vouches for are there. */
-    private volatile long endNanos;
+    /** By this server's clock; 0 if it holds none. Query threads read it, so it rises only once the rows that it vouches for are there. */
+    volatile long endNanos;
 
     void granted(long index, long endNanos) {
         if (waiting.size() == MAX_WAITING) {
@@ -34,19 +33,5 @@ final class Lease {
     void giveUp() {
         waiting.clear();
         endNanos = 0;
-    }
-
-    /** By this server's clock; 0 if it holds none. */
-    long endNanos() {
-        return endNanos;
-    }
-
-    long remainingNanos(long nowNanos) {
-        return endNanos - nowNanos;
-    }
-
-    /** For the new part of a split: only what was usable before the split entry, never a grant that still waits. */
-    void inherit(Lease parent) {
-        endNanos = parent.endNanos;
     }
 }

@@ -1,0 +1,60 @@
+/**
+ * Read leases, which let any replica of a ground range answer without asking its leader. These are state machines
+ * without I/O: they are handed messages and a clock, and say what to send.
+ *
+ * <h2>Terms</h2>
+ *
+ * <ul>
+ *   <li>A <em>grant</em> is a Raft read index. Once a replica has applied that index it holds a <em>lease</em>, which
+ *       ends one lease time after it <em>asked</em> ({@link dev.meander.server.lease.LeaseHolder}).
+ *   <li>An entry is <em>complete</em> once every replica has applied it or has no older grant left ({@link
+ *       dev.meander.server.lease.LeaseGrantor}). Nothing is acknowledged before it is complete. So a replica with a lease
+ *       has every acknowledged write.
+ *   <li>An <em>epoch</em> is a random number that a server puts in every batch to one peer, with its clock and an
+ *       <em>echo</em> of the last reading that it had from that peer ({@link dev.meander.server.lease.Epochs}). An echo
+ *       of t under epoch e proves that e had not ended at some time after t.
+ *   <li>A <em>standing</em> grant names an epoch, and every echo under that epoch renews it, as if asked for at the moment
+ *       echoed. So an idle range sends nothing ({@link dev.meander.server.lease.Quiescence}).
+ *   <li>A replica <em>backs</em> a lease when the lease rests on its still being in some term.
+ * </ul>
+ *
+ * <h2>Rules</h2>
+ *
+ * <ol>
+ *   <li>A replica that names an epoch in a heartbeat, a reply or a grant ends it before sending anything in another term
+ *       or role.
+ *   <li>A leader also ends it before proposing a new descriptor or new members, and before it stops counting a standing
+ *       grant.
+ *   <li>A follower renews a standing grant only while it is still in the grant's term, and takes no grant of another.
+ *   <li>A leader renews its own lease from t only if a quorum has echoed t under epochs named in this term.
+ *   <li>A vote says how long ago the voter last backed a lease: by leading, echoing, hearing a heartbeat, taking a lease,
+ *       or being created or restarted. A new leader counts every reader as holding a grant from the latest such moment
+ *       among itself and its voters.
+ *   <li>A request is answered from a lease only if that is good by this server's clock, and also either was asked for
+ *       after the request arrived or is good by the clock of a caller on another machine ({@link
+ *       dev.meander.server.base.Arrival}).
+ * </ol>
+ *
+ * <h2>Why a lease that runs from t misses no acknowledged write</h2>
+ *
+ * <p><b>A quorum was still in the term after t,</b> so the grant's index covers all that was acknowledged before t. For
+ * a follower that asked, the quorum is itself and the leader, or else the leader has confirmed its lead. For a standing
+ * grant it is the leader, by its echo and rule 1, and the follower, by rule 3; a grant stands only where those two are a
+ * quorum, and rule 2 ends it before the members change. For the leader's own lease it is rule 4.
+ *
+ * <p><b>The leader waits for it.</b> An echo is of a batch that the leader has received, so the lease ends no later than
+ * a lease time after the last batch under that epoch, which is how the leader counts it. A standing grant keeps its
+ * first index, so every later entry waits for the holder's report. Rule 2 keeps a holder that was given up from being
+ * revived. It also ends the grant before a split is proposed, since the parts' leaders know nothing of the parent's
+ * epochs.
+ *
+ * <p><b>Later leaders wait for it.</b> Their voters meet that quorum in some replica, which backed the lease at or after
+ * t and before it voted, and says so by rule 5. If the members have changed so far that the two do not meet, the
+ * candidate itself has heard a leader that was elected after t, or was created later.
+ *
+ * <p><b>Clocks.</b> Those who wait allow for {@link dev.meander.protocol.Clocks#DRIFT}, and a clock that stands still
+ * only makes them wait longer. A holder whose clock stands still would trust its lease for too long, which rule 6
+ * catches unless the caller's machine has just been paused too. Nothing depends on a tick or a timeout: those decide only
+ * when an election is tried.
+ */
+package dev.meander.server.lease;
