@@ -13,6 +13,7 @@ import dev.meander.client.Hit;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -31,11 +32,15 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.World;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -364,6 +369,45 @@ class RecoveryScenarioTest {
                 .allMatch(machine ->
                         machine.drive.setAside.getFirst().rows(Span.GROUND).size() >= 20);
         finishWith(written);
+    }
+
+    /** The sender of the first is a home that was only cut off, and the second was held up since before the loss. */
+    @Test
+    void groundRefusesTheStepsOfAGivenUpHomeAndThoseFromBeforeItsRevival() {
+        put(0, 5, PARIS);
+        long givenUp = n1.host().self().getId();
+        long oldVersion = client.writeNow(Edit.put(bike(0), PARIS)).version();
+        replaceDisks(n1, n2);
+        operator.recover();
+        stage.rest();
+
+        assertThat(arrive(givenUp, Long.MAX_VALUE / 2).getFailure().getMessage())
+                .contains("given up");
+        assertThat(arrive(n3.host().self().getId(), oldVersion).getStepReply().getResultsList())
+                .containsExactly(StepReply.Result.BELOW_FLOOR);
+        finishWith(written);
+    }
+
+    /** Sends the ground's leader a step that puts the first bike in a second place. */
+    private Message arrive(long sender, long version) {
+        SimLoop loop = new SimLoop(operator.computer);
+        StepRequest.Builder request = StepRequest.newBuilder()
+                .setSender(sender)
+                .setRange(cluster.rangeOf(keyAt(SYDNEY)).getId());
+        request.addStepsBuilder()
+                .setName(bike(0).stored().toWire())
+                .setVersion(version)
+                .setArrive(true)
+                .setCell(SYDNEY.cell());
+        List<Message> replies = new ArrayList<>();
+        new Calls(loop, cluster.network.attach(loop))
+                .call(
+                        stage.leader(keyAt(SYDNEY)).computer.address(),
+                        Message.newBuilder().setStep(request),
+                        5 * SECONDS,
+                        replies::add);
+        cluster.await("a reply", 10, () -> !replies.isEmpty());
+        return replies.getFirst();
     }
 
     /** They wake with all that they need to renew their leases. */

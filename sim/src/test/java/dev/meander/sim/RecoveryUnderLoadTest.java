@@ -73,6 +73,14 @@ class RecoveryUnderLoadTest {
                     world.chance(0.5)
                             ? world.between(MILLIS, 3 * SECONDS)
                             : 6 * SECONDS + world.between(100 * MILLIS, 4 * SECONDS));
+            if (world.chance(0.3)) {
+                // A server that fails meanwhile may stop the run, and must cost nothing more.
+                Machine crashed = world.pick(cluster.running());
+                crashed.stop(true);
+                world.runFor(world.between(MILLIS, SECONDS));
+                crashed.start();
+                world.runFor(world.between(MILLIS, 3 * SECONDS));
+            }
             run.interrupt();
         }
         operator.recover();

@@ -23,8 +23,8 @@ import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,8 +43,6 @@ import java.util.stream.Stream;
  */
 final class Reconciler {
     private static final int BATCH_BYTES = 128 << 10;
-    private static final Comparator<Evidence> BY_NAME =
-            Comparator.comparing(Evidence::getName, ByteString.unsignedLexicographicalComparator());
 
     private final Session session;
     private final SpanSet revived;
@@ -183,32 +181,27 @@ final class Reconciler {
 
     /** The items with these homes that something must be done about. The homes are read before the ground. */
     private CompletableFuture<List<Suspect>> judge(Span homes) {
-        List<Evidence> all = new ArrayList<>();
+        Map<ItemName, List<Evidence>> all = new LinkedHashMap<>();
         TreeMap<Key, Long> marks = new TreeMap<>();
         return scan(homes, homes, all, marks)
                 .thenCompose(_ -> scan(Span.GROUND, homes, all, new TreeMap<>()))
                 .thenApply(_ -> {
-                    all.sort(BY_NAME);
                     List<Suspect> suspects = new ArrayList<>();
-                    for (int from = 0, to = 0; from < all.size(); from = to) {
-                        Evidence first = all.get(from);
-                        while (to < all.size() && all.get(to).getName().equals(first.getName())) {
-                            highestVersion =
-                                    Math.max(highestVersion, all.get(to++).getVersion());
-                        }
-                        Key home = ItemName.of(first.getName()).homeKey();
-                        long mark = requireNonNull(marks.floorEntry(home)).getValue();
-                        Verdict verdict = Verdict.of(all.subList(from, to), mark, revived);
+                    all.forEach((name, evidence) -> {
+                        long mark =
+                                requireNonNull(marks.floorEntry(name.homeKey())).getValue();
+                        Verdict verdict = Verdict.of(evidence, mark, revived);
                         if (verdict.changesAnything() || verdict.harm() != Verdict.Harm.NONE) {
-                            suspects.add(new Suspect(List.copyOf(all.subList(from, to)), mark, verdict));
+                            suspects.add(new Suspect(evidence, mark, verdict));
                         }
-                    }
+                    });
                     return suspects;
                 });
     }
 
     /** Notes in {@code marks}, at the key where each page begins, the mark of the range that it came from. */
-    private CompletableFuture<Void> scan(Span span, Span homes, List<Evidence> found, Map<Key, Long> marks) {
+    private CompletableFuture<Void> scan(
+            Span span, Span homes, Map<ItemName, List<Evidence>> found, Map<Key, Long> marks) {
         Map<Key, ByteString> resumeAfter = new HashMap<>();
         return session.walk(span, rest -> {
             RecoveryRequest.Scan.Builder scan = RecoveryRequest.Scan.newBuilder()
@@ -218,7 +211,11 @@ final class Reconciler {
             return session.askLeader(rest.start(), RecoveryRequest.newBuilder().setScan(scan))
                     .thenApply(page -> {
                         Key next = Wire.key(page.getNext());
-                        found.addAll(page.getEvidenceList());
+                        for (Evidence each : page.getEvidenceList()) {
+                            found.computeIfAbsent(ItemName.of(each.getName()), _ -> new ArrayList<>(2))
+                                    .add(each);
+                            highestVersion = Math.max(highestVersion, each.getVersion());
+                        }
                         marks.put(rest.start(), page.getMark());
                         highestVersion = Math.max(highestVersion, page.getMark());
                         if (!page.getAfterName().isEmpty()) {
