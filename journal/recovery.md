@@ -46,10 +46,14 @@ why a home with a bad block is not used at all.
   12 runs under load hung in a move. A merge now takes the higher epoch and the higher count separately.
 - *The best copy of each range is the best that can be done.* On six real servers with a million items, restored from snapshots between
   which 20,000 had moved, 3,384 items vanished: gone from the newer copy of their old range, and not yet in the older copy of their new
-  one. They had been saved long before any snapshot. Searching the other folders for them is `Rescue`. RESCUED
+  one. They had been saved long before any snapshot. Searching the other folders for them is `Rescue`. A second such run, with its own placement,
+  set 2,777 items back and lost 988. No search can help where all the snapshots of the old range are later than the move, and all those of the
+  new one earlier. That is the likely fate of those 988, but it was not checked item by item.
 - *Telling a given-up server when it next speaks is enough.* Two paused replicas hear from each other a round trip after they wake, and
   from anybody else only after dialling again. In the simulator they renewed their leases. A server that has stood still for as long as a
   survey takes now asks for its own record first.
+- *Sorting the evidence by name is cheap enough.* It was three quarters of the coordinator's samples. Grouping by the names' hash, as pages
+  come in, took a look at a million items from 15 s of user CPU to 10.
 
 ## Left out
 

@@ -18,6 +18,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
+import dev.meander.server.config.Settings;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -48,6 +49,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveryScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Point SYDNEY = new Point(-33.87, 151.21);
+    private static final Key BORDER = new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0);
     private static final Question EVERYTHING = Question.search(new Area.Circle(PARIS, 21_000_000));
 
     private final Stage stage = new Stage(1, 3, Map.of("snapshot.chunk-bytes", "64"));
@@ -169,35 +172,53 @@ class RecoveryScenarioTest {
     @Test
     void everyDiskMayHaveBeenSetAside() {
         put(0, 40, PARIS);
-        cluster.machines.forEach(machine -> machine.stop(true));
-        cluster.machines.forEach(machine -> machine.drive.setAside());
-        cluster.machines.forEach(Machine::start);
+        restartAll(machine -> machine.drive.setAside());
         operator.recover();
         finishWith(written);
     }
 
     @Test
-    void splitsAndMergesThatNoCheckpointHoldsAreReplayed() {
+    void aMergeThatNoCheckpointHoldsIsReplayed() {
+        restartAll(machine -> machine.configure(new Settings(Map.of("checkpoint.ms", "60000"))));
+        stage.rest();
         put(0, 20, PARIS);
         put(20, 40, SYDNEY);
-        Key border = new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0);
-        stage.split(border);
+        stage.split(BORDER);
         stage.rest();
-        // A disk whose log goes on, while its checkpoints stop at the freeze.
         long left = cluster.rangeOf(Key.FIRST).getId();
-        Order.Builder merge = Order.newBuilder()
-                .setRange(left)
-                .setMerge(cluster.rangeOf(border).getId());
+        long right = cluster.rangeOf(BORDER).getId();
         cluster.await("a merge", 30, () -> {
-            cluster.order(merge);
-            return cluster.rangeOf(border).getId() == left;
+            cluster.order(Order.newBuilder().setRange(left).setMerge(right));
+            return cluster.rangeOf(BORDER).getId() == left;
         });
-        put(0, 1, SYDNEY);
-        put(20, 21, PARIS);
-        cluster.machines.forEach(machine -> machine.stop(true));
-        cluster.machines.forEach(machine -> machine.drive.setAside());
-        cluster.machines.forEach(Machine::start);
+        put(0, 5, SYDNEY);
+        put(20, 25, PARIS);
+        restartAll(machine -> {
+            assertThat(machine.drive.image.records()).containsKey(right);
+            machine.drive.setAside();
+            machine.configure(cluster.settings);
+        });
         operator.recover();
+        finishWith(written);
+    }
+
+    @Test
+    void aSplitThatOnlyTheSurvivorHasLoggedIsReplayed() {
+        put(0, 20, PARIS);
+        put(20, 40, SYDNEY);
+        stage.lead(BORDER, n3);
+        n1.stop(true);
+        n2.stop(true);
+        cluster.order(Order.newBuilder()
+                .setRange(cluster.rangeOf(BORDER).getId())
+                .setSplit(Order.Split.newBuilder().addKeys(Wire.of(BORDER))));
+        for (Machine machine : List.of(n1, n2)) {
+            machine.wipe();
+            machine.start();
+        }
+        assertThat(operator.recover().lost())
+                .extracting(range -> range.span().start())
+                .contains(Key.FIRST, BORDER);
         finishWith(written);
     }
 
@@ -233,7 +254,7 @@ class RecoveryScenarioTest {
     void groundThatGoesBackLosesOnlyWhatNoOtherRangeKnows() {
         cluster.startServers(3);
         stage.rest();
-        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
+        stage.split(BORDER);
         List<Machine> first = List.of(n1, n2, n3);
         List<Machine> second = List.copyOf(cluster.machines.subList(3, 6));
         put(0, 30, PARIS);
@@ -302,7 +323,7 @@ class RecoveryScenarioTest {
     void anItemThatMovedBetweenTwoSnapshotsIsTakenFromAnOlderCopy() {
         cluster.startServers(3);
         stage.rest();
-        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
+        stage.split(BORDER);
         Machine late = cluster.machines.get(3);
         List<Machine> first = List.of(n2, n3, late);
         put(0, 20, PARIS);
@@ -589,8 +610,12 @@ class RecoveryScenarioTest {
     }
 
     private void restore(Map<Machine, DiskImage> snapshots) {
+        restartAll(machine -> machine.restore(snapshots.get(machine)));
+    }
+
+    private void restartAll(Consumer<Machine> meanwhile) {
         cluster.machines.forEach(machine -> machine.stop(true));
-        cluster.machines.forEach(machine -> machine.restore(snapshots.get(machine)));
+        cluster.machines.forEach(meanwhile);
         cluster.machines.forEach(Machine::start);
     }
 
