@@ -1,5 +1,6 @@
 package dev.meander.protocol;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,11 @@ public interface Loop extends Executor {
      */
     default void executeLast(Runnable task) {
         execute(task);
+    }
+
+    /** From the loop only. Runs the tasks, on several threads if it has them, and returns when all have ended. */
+    default void runTogether(List<Runnable> tasks) {
+        tasks.forEach(Runnable::run);
     }
 
     void schedule(long delayNanos, Runnable task);
