@@ -55,12 +55,15 @@ abstract class DistinctRows implements Results {
 
     @Override
     public final void add(List<Chunk> chunks, boolean mayRepeat, boolean alone) {
+        if (scope.hasEnded()) {
+            return;
+        }
         if (alone && (!mayRepeat || areDistinct(chunks))) {
             deliver(chunks);
             return;
         }
         if (seen == null) {
-            seen = new SeenNames(key0, key1, Chunk.count(chunks));
+            seen = scope.seenNames(key0, key1, Chunk.count(chunks));
             fresh = new ArrayList<>();
         }
         backlog.add(chunks.iterator());
@@ -113,7 +116,7 @@ abstract class DistinctRows implements Results {
 
     @Override
     public final boolean has(ItemName name) {
-        return seen != null && seen.contains(name);
+        return seen != null && !scope.hasEnded() && seen.contains(name);
     }
 
     @Override

@@ -36,6 +36,7 @@ final class Scope {
     private long deadlineNanos;
     private int parts;
     private boolean ended;
+    private Runnable releaseTables = () -> {};
 
     Scope(
             Cluster cluster,
@@ -91,11 +92,23 @@ final class Scope {
         }
     }
 
+    /** A table of names, which must not be used once the call has ended. {@code first} is how many come at once. */
+    SeenNames seenNames(long key0, long key1, int first) {
+        SeenNames table = new SeenNames(key0, key1, first, group.usage.hashPages);
+        Runnable earlier = releaseTables;
+        releaseTables = () -> {
+            earlier.run();
+            table.release();
+        };
+        return table;
+    }
+
     void end() {
         if (!ended) {
             ended = true;
             group.active.remove(this);
             group.usage.reads.decrementAndGet();
+            releaseTables.run();
             if (countedBytes() > 0) {
                 group.usage.answerBytes.addAndGet(-heldBytes);
             }

@@ -119,7 +119,7 @@ final class LogicBenchmark implements Network {
                 .flatMap(List::stream)
                 .toList();
         for (int round = 0; round < 3; round++) {
-            SeenNames seen = new SeenNames(1, 2, 1500);
+            SeenNames seen = new SeenNames(1, 2, 1500, new HashPage.Pool());
             long start = System.nanoTime();
             pages.forEach(seen::addAll);
             System.out.printf(

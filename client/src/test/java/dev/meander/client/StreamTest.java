@@ -127,8 +127,13 @@ class StreamTest {
 
     @Test
     void seenNamesAreExactAndTakeUnderThirtyBytesEach() {
-        SeenNames seen = new SeenNames(1, 2, 10);
+        HashPage.Pool pool = new HashPage.Pool();
         int half = 400_000;
+        // The same hashes are left in the pages that it reuses.
+        SeenNames earlier = new SeenNames(1, 2, 1500, pool);
+        assertThat(repeats(earlier, FakeStore.numbered("a", 0, half))).isEmpty();
+        earlier.release();
+        SeenNames seen = new SeenNames(1, 2, 1500, pool);
 
         assertThat(repeats(seen, FakeStore.numbered("a", 0, half))).isEmpty();
         assertThat(repeats(seen, FakeStore.numbered("b", 0, half))).isEmpty();
