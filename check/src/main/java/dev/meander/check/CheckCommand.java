@@ -5,6 +5,7 @@ import dev.meander.check.fault.Folders;
 import dev.meander.check.fault.Nemesis;
 import dev.meander.check.fault.Outages;
 import dev.meander.check.fault.Rig;
+import dev.meander.check.history.Event.Calm;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.judge.Judge;
@@ -26,7 +27,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +68,9 @@ public final class CheckCommand implements Callable<Integer> {
             names = "--faults",
             split = ",",
             paramLabel = "FAULT",
-            description = "all (the default), none, or some of: kill, kill-all, pause, wipe, old-disk, damage,"
-                    + " partition, one-way, broken-link, client-link, majority-killed, majority-paused, majority-cut, freeze-others,"
-                    + " rolling-restart, add-drain.")
+            completionCandidates = FaultLabels.class,
+            description =
+                    "all (the default), none, or some of: ${COMPLETION-CANDIDATES}. The last two need a C compiler, and are not among all.")
     private @Nullable List<String> faults;
 
     @Option(names = "--import", description = "In place of the usual load, import new items all the time.")
@@ -103,6 +106,13 @@ public final class CheckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
+    static final class FaultLabels implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return Arrays.stream(FaultKind.values()).map(FaultKind::label).iterator();
+        }
+    }
+
     @Override
     public Integer call() throws IOException {
         if (history != null) {
@@ -135,7 +145,7 @@ public final class CheckCommand implements Callable<Integer> {
             if (importing) {
                 settings.putIfAbsent("range.max-items", Integer.toString(Import.rangeItems(rate)));
             }
-            try (Rig rig = new Rig(folder.resolve("cluster"), nodes, port, settings)) {
+            try (Rig rig = new Rig(folder.resolve("cluster"), nodes, port, settings, kinds)) {
                 rig.open();
                 run(record, ClientOptions.of(rig.cluster.addresses()), URI.create(rig.cluster.http()), rig, kinds);
             }
@@ -155,16 +165,20 @@ public final class CheckCommand implements Callable<Integer> {
             client.status();
         }
         World world =
-                new World(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
+                new World(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()), rig != null);
         try (Recorder recorder = new Recorder(record);
                 Watcher watcher = new Watcher(recorder, target.connect(options.withTimeout(Duration.ofSeconds(2))));
                 Clients clients = new Clients(recorder, options, target::connect, gateway)) {
             Probes probes = new Probes(clients, world);
             try (Load load = importing ? new Import(clients, world, seed) : new Workload(clients, world, seed)) {
                 load.start(rate);
-                say("The load is running, in layers check-" + world.run() + "-0 and -1");
+                say("The load is running, in layers that begin with check-" + world.run());
                 if (rig == null || kinds.isEmpty()) {
+                    long start = recorder.now();
                     Tasks.sleep(Duration.ofSeconds(seconds));
+                    if (rig != null) {
+                        recorder.add(new Calm(start, recorder.now()));
+                    }
                 } else {
                     new Nemesis(new Outages(rig, recorder, watcher, probes, load.places()), seed, this::say)
                             .run(kinds, Duration.ofSeconds(seconds));

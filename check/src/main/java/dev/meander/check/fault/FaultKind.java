@@ -4,15 +4,24 @@ import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The faults that can be asked for. */
 public enum FaultKind {
     KILL,
     KILL_ALL,
+    ONE_STAYS_DOWN,
     PAUSE,
     WIPE,
     OLD_DISK,
+    OLD_DISK_ALONE,
+    UNMOUNTED,
+    UNREADABLE,
     DAMAGE,
+    BAD_BLOCK,
+    BAD_BLOCK_TWICE,
+    MAJORITY_LOST,
+    SNAPSHOTS,
     PARTITION,
     ONE_WAY,
     BROKEN_LINK,
@@ -22,25 +31,38 @@ public enum FaultKind {
     MAJORITY_CUT,
     FREEZE_OTHERS,
     ROLLING_RESTART,
-    ADD_DRAIN;
+    ADD_DRAIN,
+    TOO_MUCH_DATA,
+    DEAF_CALLERS,
+    CALM,
+    STOPPED_CLOCK,
+    WRONG_CLOCK;
+
+    private static final List<FaultKind> NEED_LINUX = List.of(
+            OLD_DISK_ALONE, PARTITION, ONE_WAY, BROKEN_LINK, CLIENT_LINK, MAJORITY_CUT, STOPPED_CLOCK, WRONG_CLOCK);
+
+    /** Those that do are not among {@code all}. */
+    boolean needsCompiler() {
+        return this == STOPPED_CLOCK || this == WRONG_CLOCK;
+    }
 
     public String label() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    /** Takes labels, or one of {@code all} and {@code none}. */
+    /** Takes labels and {@code all}, or {@code none} alone. */
     public static List<FaultKind> parse(List<String> labels) {
         if (labels.equals(List.of("none"))) {
             return List.of();
         }
-        List<FaultKind> kinds = labels.equals(List.of("all"))
-                ? List.of(values())
-                : labels.stream().map(FaultKind::labelled).toList();
-        if (!Files.exists(Sockets.TABLE)
-                && kinds.stream()
-                        .anyMatch(List.of(PARTITION, ONE_WAY, BROKEN_LINK, CLIENT_LINK, MAJORITY_CUT)::contains)) {
+        List<FaultKind> kinds = labels.stream()
+                .flatMap(label -> label.equals("all")
+                        ? Arrays.stream(values()).filter(kind -> !kind.needsCompiler())
+                        : Stream.of(labelled(label)))
+                .toList();
+        if (!Files.exists(Sockets.TABLE) && kinds.stream().anyMatch(NEED_LINUX::contains)) {
             throw new IllegalArgumentException(
-                    "partition, one-way, broken-link, client-link and majority-cut need Linux; choose others with --faults");
+                    NEED_LINUX.stream().map(FaultKind::label).toList() + " need Linux; choose others with --faults");
         }
         return kinds;
     }

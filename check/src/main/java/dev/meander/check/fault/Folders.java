@@ -1,9 +1,15 @@
 package dev.meander.check.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,34 +20,88 @@ import java.util.stream.Stream;
 public final class Folders {
     private Folders() {}
 
-    public static void delete(Path folder) throws IOException {
-        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    private interface Step {
+        void run() throws IOException;
     }
 
-    static void copy(Path from, Path to) throws IOException {
-        for (Path path : walk(from)) {
-            Files.copy(path, to.resolve(from.relativize(path)));
+    private static void attempt(Step step) {
+        try {
+            step.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+    }
+
+    public static void delete(Path folder) {
+        attempt(() -> MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE));
+    }
+
+    static void move(Path from, Path to) {
+        attempt(() -> Files.move(from, to));
+    }
+
+    static void copy(Path from, Path to) {
+        walk(from).forEach(path -> attempt(() -> Files.copy(path, to.resolve(from.relativize(path)))));
+    }
+
+    /** Something that not even root can read as the original: a link to itself, or a file for a folder and the reverse. */
+    static void putObstacle(Path path, Path original, boolean loop) {
+        attempt(() -> {
+            if (loop) {
+                Files.createSymbolicLink(path, path.getFileName());
+            } else if (Files.isDirectory(original)) {
+                Files.createFile(path);
+            } else {
+                Files.createDirectory(path);
+            }
+        });
+    }
+
+    /** Changes with any name or content in the folder. */
+    static String digest(Path folder) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        walk(folder).forEach(path -> hasher.putString(path.toString(), UTF_8));
+        files(folder).forEach(path -> attempt(() -> hasher.putBytes(Files.readAllBytes(path))));
+        return hasher.hash().toString();
+    }
+
+    /** How many disks the server has set aside. */
+    static long setAside(Path folder) {
+        return Stream.of(folder.toFile().list())
+                .filter(name -> name.startsWith("set-aside-"))
+                .count();
+    }
+
+    /** Flips one bit of these bytes in each file that has them, and says whether any did. */
+    static boolean flipBitIn(byte[] wanted, Path folder) {
+        String before = digest(folder);
+        for (Path path : files(folder)) {
+            attempt(() -> {
+                byte[] bytes = Files.readAllBytes(path);
+                int at = Bytes.indexOf(bytes, wanted);
+                if (at >= 0) {
+                    bytes[at] ^= 1;
+                    Files.write(path, bytes);
+                }
+            });
+        }
+        return !before.equals(digest(folder));
     }
 
     /** Harms every file of the log, the runs or the manifest in one way, and says how. */
-    static String damage(Path folder, RandomGenerator random) throws IOException {
+    static String damage(Path folder, RandomGenerator random) {
         String part = List.of("log", "runs", "manifest").get(random.nextInt(3));
-        String harm = List.of("flipped bits", "cut files").get(random.nextInt(2));
-        for (Path path : walk(folder.resolve("data").resolve(part))) {
-            if (!Files.isRegularFile(path) || Files.size(path) == 0) {
-                continue;
-            }
-            switch (harm) {
-                case "flipped bits" -> flipBits(path, random);
-                default -> {
-                    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                        file.setLength(random.nextLong(file.length()));
-                    }
-                }
-            }
+        boolean cut = random.nextBoolean();
+        for (Path path : files(folder.resolve("data").resolve(part))) {
+            attempt(cut ? () -> cut(path, random) : () -> flipBits(path, random));
         }
-        return harm + " in " + part;
+        return (cut ? "cut files in " : "flipped bits in ") + part;
+    }
+
+    private static void cut(Path path, RandomGenerator random) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.setLength(random.nextLong(file.length()));
+        }
     }
 
     /** One bit in every 4 KiB, so that the part of a log that is in use is hit. */
@@ -53,9 +113,18 @@ public final class Folders {
         Files.write(path, bytes);
     }
 
-    private static List<Path> walk(Path folder) throws IOException {
+    /** Those that are not empty. */
+    private static List<Path> files(Path folder) {
+        return walk(folder).stream()
+                .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                .toList();
+    }
+
+    private static List<Path> walk(Path folder) {
         try (Stream<Path> paths = Files.walk(folder)) {
             return paths.sorted().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -19,6 +19,7 @@ final class Meters {
 
     private static final List<Meter> METERS = List.of(
             new Meter("ranges_filled_on_disk", Promise.DURABLE, "replicas that an import filled on disk, at least"),
+            new Meter("ranges_evicted", Promise.EXACT, "replicas that had to leave memory, at least"),
             new Meter("calls_relayed", Promise.WHOLE, "calls that went through a third server, at least"));
 
     private final Rig rig;

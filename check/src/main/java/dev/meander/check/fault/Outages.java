@@ -24,33 +24,50 @@ import java.util.random.RandomGenerator;
 public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes, List<Place> places) {
     private static final int PROBES = 48;
 
-    /** Takes two replicas of some ground away, and brings them back one at a time. */
-    String loseMajority(Consumer<List<String>> takeAway, Consumer<String> bringBack, RandomGenerator random) {
-        Layout before = layout();
+    /** A place to aim at, its replicas in random order, and places all over, that one among them. */
+    record Target(Layout layout, Place place, List<String> replicas, List<Place> sample) {}
+
+    Target target(RandomGenerator random) {
+        Layout layout = layout();
         List<Place> sample = sample(random);
-        Place target = sample.stream()
-                .filter(place -> holders(before, place).size() == 3)
+        Place place = sample.stream()
+                .filter(any -> holders(layout, any).size() == 3)
                 .findFirst()
                 .orElse(sample.getFirst());
-        List<String> replicas = new ArrayList<>(holders(before, target));
+        List<String> replicas = new ArrayList<>(holders(layout, place));
         Collections.shuffle(replicas, random);
-        List<String> out = List.copyOf(replicas.subList(0, 2));
-        takeAway.accept(out);
-        long start = recorder.now();
-        Tasks.sleep(Outage.GRACE);
+        return new Target(layout, place, replicas, sample);
+    }
+
+    /** Searches and writes at each of these places, all at once. */
+    void probe(List<Place> sample) {
         List<Runnable> calls = new ArrayList<>();
         sample.forEach(place -> calls.addAll(List.of(() -> probes.search(place), () -> probes.put(place))));
         Tasks.atOnce(calls, Runnable::run);
+    }
+
+    String trouble() {
+        return watcher.trouble();
+    }
+
+    /** Takes two replicas of some ground away, and brings them back one at a time. */
+    String loseMajority(Consumer<List<String>> takeAway, Consumer<String> bringBack, RandomGenerator random) {
+        Target target = target(random);
+        List<String> out = List.copyOf(target.replicas.subList(0, 2));
+        takeAway.accept(out);
+        long start = recorder.now();
+        Tasks.sleep(Outage.GRACE);
+        probe(target.sample);
         long end = recorder.now();
         bringBack.accept(out.getFirst());
         recorder.expect(
                 Promise.WHOLE,
                 "ground served again with two replicas",
-                Tasks.eventually(() -> probes.search(target) && probes.put(target)),
-                target + " without " + out.getLast());
+                probes.isServed(target.place),
+                target.place + " without " + out.getLast());
         Layout after = layoutAfter();
         bringBack.accept(out.getLast());
-        recorder.add(new Outage(Promise.WHOLE, out, start, end, before, after));
+        recorder.add(new Outage(Promise.WHOLE, out, start, end, target.layout, after));
         return out.toString();
     }
 

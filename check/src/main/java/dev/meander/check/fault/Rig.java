@@ -6,18 +6,27 @@ import dev.meander.launch.LaunchException;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The check's own cluster, behind proxies, and what can be done to its processes. */
 public final class Rig implements AutoCloseable {
     /** Ranges so small and restless that a few thousand items keep them splitting, moving and merging. */
     private static final Map<String, String> SETTINGS =
             Map.of("range.max-items", "120", "range.hot-writes", "150", "merge.after-ms", "2000");
+
+    private static final String MEMORY = "memory.mb";
+    private static final int HEAP_MEGABYTES = 512;
 
     /** How far the proxies' ports are above the cluster's. */
     private static final int PROXY_PORTS = 100;
@@ -27,13 +36,21 @@ public final class Rig implements AutoCloseable {
     private final List<String> servers = new ArrayList<>();
     private final Thread onExit;
     private final int port;
+    private final long memoryMegabytes;
+    private final @Nullable Clocks clocks;
 
-    public Rig(Path dir, int nodes, int port, Map<String, String> settings) {
+    public Rig(Path dir, int nodes, int port, Map<String, String> settings, List<FaultKind> faults) throws IOException {
         Map<String, String> all = new HashMap<>(SETTINGS);
+        if (faults.contains(FaultKind.TOO_MUCH_DATA)) {
+            all.put(MEMORY, "32");
+        }
         all.putAll(settings);
         this.port = port;
         cluster = LocalCluster.create(dir, nodes, port, all, true);
-        cluster.jvmFlags(List.of("-Xmx512m"));
+        cluster.jvmFlags(List.of("-Xmx" + HEAP_MEGABYTES + "m"));
+        long memory = Long.parseLong(all.getOrDefault(MEMORY, "0"));
+        memoryMegabytes = memory == 0 ? HEAP_MEGABYTES / 2 : memory;
+        clocks = faults.stream().anyMatch(FaultKind::needsCompiler) ? new Clocks(dir.resolve("clocks")) : null;
         onExit = new Thread(cluster::kill);
         Runtime.getRuntime().addShutdownHook(onExit);
     }
@@ -47,6 +64,17 @@ public final class Rig implements AutoCloseable {
         int proxy = port == 0 ? 0 : port + PROXY_PORTS + cluster.names().indexOf(server);
         cluster.advertise(server, switchboard.front(server, cluster.listenAddress(server), proxy));
         servers.add(server);
+        if (clocks != null) {
+            cluster.prefix(server, clocks.prefix(server));
+        }
+    }
+
+    Clocks clocks() {
+        return Objects.requireNonNull(clocks);
+    }
+
+    long memoryMegabytes() {
+        return memoryMegabytes;
     }
 
     /** Those in service. */
@@ -82,6 +110,65 @@ public final class Rig implements AutoCloseable {
 
     void start(List<String> stopped) {
         Tasks.atOnce(stopped, cluster::startNode);
+    }
+
+    /** Kills the server and deletes its folder. */
+    void wipe(String server) {
+        kill(List.of(server));
+        Folders.delete(cluster.folder(server));
+    }
+
+    /** Of a server that is not running, for {@link #restoreDisk}. */
+    void copyDisk(String server) {
+        Folders.copy(cluster.folder(server), copyOf(server));
+    }
+
+    /** Copies a running server's disk as it is at one instant. */
+    void snapshot(String server) {
+        freeze(List.of(server));
+        // Its threads finish the system calls that they are in.
+        Tasks.sleep(Duration.ofMillis(150));
+        copyDisk(server);
+        thaw(List.of(server));
+    }
+
+    /** Kills the server and puts the copy in place of its folder. */
+    void restoreDisk(String server) {
+        wipe(server);
+        Folders.move(copyOf(server), cluster.folder(server));
+    }
+
+    private Path copyOf(String server) {
+        return cluster.folder(server).resolveSibling(server + ".copy");
+    }
+
+    /** Runs {@code meander} against this cluster, as an operator would, and gives what it prints as JSON. */
+    JsonNode command(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "dev.meander.cli.Main"));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--json", "--cluster", cluster.dir().toString()));
+        Path log = cluster.log("commands");
+        Path printed = log.resolveSibling("command.json");
+        try {
+            Process process = new ProcessBuilder(command)
+                    .redirectError(Redirect.appendTo(log.toFile()))
+                    .redirectOutput(printed.toFile())
+                    .start();
+            if (!Tasks.eventually(() -> !process.isAlive()) || process.exitValue() != 0) {
+                process.destroyForcibly();
+                throw new LaunchException("meander " + String.join(" ", arguments) + " failed; see " + log);
+            }
+            return new JsonMapper().readTree(printed);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void freeze(List<String> victims) {

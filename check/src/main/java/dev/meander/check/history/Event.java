@@ -3,6 +3,8 @@ package dev.meander.check.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -15,6 +17,7 @@ public sealed interface Event {
     String OK = "ok";
 
     String CONFLICT = "conflict";
+    String NOT_FOUND = "not_found";
     String UNAVAILABLE = "unavailable";
     String UNKNOWN = "outcome_unknown";
 
@@ -47,7 +50,26 @@ public sealed interface Event {
             @Nullable Boolean existed) implements Event {}
 
     /** An item exactly as some answer showed it. Recorded once; answers then give its number. */
-    record Copy(int number, String item, Place place, String value, long version) implements Event {}
+    record Copy(
+            int number,
+            String item,
+            Place place,
+            String value,
+            long version,
+            Map<String, Object> fields,
+            boolean expires)
+            implements Event {
+        public Copy {
+            fields = Objects.requireNonNullElse(fields, Map.of());
+        }
+
+        public Copy numbered(int other) {
+            return new Copy(other, item, place, value, version, fields, expires);
+        }
+    }
+
+    /** The deletion of a whole layer. */
+    record Drop(String layer, Call call) implements Event {}
 
     /** Whom a search says that it contacted. */
     record Route(List<String> servers, List<Cells> covering, int chases) {}
@@ -87,6 +109,22 @@ public sealed interface Event {
     }
 
     record Fault(String kind, String detail, long start, long end) implements Event {}
+
+    /** From start to end the cluster was healthy, and nothing was done to it. */
+    record Calm(long start, long end) implements Event {}
+
+    /**
+     * Disks were lost or set back, with the writes that were under way from {@code since} to {@code until}. From {@code accepted}, when the operator went on without them, that may show.
+     *
+     * @param ranges those that {@code recover} named, or null if every disk was set back
+     * @param setBack the items that it listed as set back
+     */
+    record Loss(
+            long since, long until, long accepted, @Nullable List<Long> ranges, List<String> setBack) implements Event {
+        public boolean threatens(Call write) {
+            return write.end >= since && write.start <= until;
+        }
+    }
 
     /** From start to end these servers could reach no other. The layouts are from just before and just after. */
     record Outage(Promise promise, List<String> servers, long start, long end, Layout before, Layout after)

@@ -16,6 +16,22 @@ public record Place(double lat, double lon) {
             double dz = z - other.z;
             return Math.sqrt(dx * dx + dy * dy + dz * dz);
         }
+
+        double dot(Vector other) {
+            return x * other.x + y * other.y + z * other.z;
+        }
+
+        Vector cross(Vector other) {
+            return new Vector(y * other.z - z * other.y, z * other.x - x * other.z, x * other.y - y * other.x);
+        }
+
+        private Vector plus(double times, Vector other) {
+            return new Vector(x + times * other.x, y + times * other.y, z + times * other.z);
+        }
+
+        private Place place() {
+            return new Place(Math.toDegrees(Math.atan2(z, Math.hypot(x, y))), Math.toDegrees(Math.atan2(y, x)));
+        }
     }
 
     public Vector vector() {
@@ -37,12 +53,17 @@ public record Place(double lat, double lon) {
 
     /** A random place within about this distance, also across a pole or the antimeridian. */
     public Place scatter(double meters, RandomGenerator random) {
-        Vector from = vector();
-        double step = meters / EARTH_METERS / Math.sqrt(3);
-        double x = from.x + step * random.nextDouble(-1, 1);
-        double y = from.y + step * random.nextDouble(-1, 1);
-        double z = from.z + step * random.nextDouble(-1, 1);
-        return new Place(Math.toDegrees(Math.atan2(z, Math.hypot(x, y))), Math.toDegrees(Math.atan2(y, x)));
+        Vector step = new Vector(random.nextDouble(-1, 1), random.nextDouble(-1, 1), random.nextDouble(-1, 1));
+        return vector().plus(meters / EARTH_METERS / Math.sqrt(3), step).place();
+    }
+
+    /** The place at this distance, under a quarter of the globe, and at this angle counterclockwise from east. */
+    Place towards(double radians, double meters) {
+        Vector east = new Place(0, lon + 90).vector();
+        double step = Math.tan(meters / EARTH_METERS);
+        return vector().plus(step * Math.cos(radians), east)
+                .plus(step * Math.sin(radians), vector().cross(east))
+                .place();
     }
 
     /** Its position on the curve, in the form in which ranges give their bounds. */

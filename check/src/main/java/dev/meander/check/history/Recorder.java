@@ -59,11 +59,11 @@ public final class Recorder implements AutoCloseable {
         return met;
     }
 
-    /** The number of this copy, which is recorded if it is new. */
-    public int number(String item, Place place, String value, long version) {
-        return numbers.computeIfAbsent(new Copy(0, item, place, value, version), _ -> {
+    /** Takes a copy numbered 0, records it if it is new, and gives its number. */
+    public int number(Copy copy) {
+        return numbers.computeIfAbsent(copy, _ -> {
             int number = nextNumber.getAndIncrement();
-            add(new Copy(number, item, place, value, version));
+            add(copy.numbered(number));
             return number;
         });
     }

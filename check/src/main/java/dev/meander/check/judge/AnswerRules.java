@@ -14,8 +14,6 @@ import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Layout;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Role;
-import dev.meander.check.history.Place;
-import dev.meander.check.history.Place.Vector;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
@@ -54,20 +52,21 @@ final class AnswerRules {
         Query query = read.query();
         List<Copy> rows = Arrays.stream(read.copies()).mapToObj(history::copy).toList();
         Map<String, Copy> shown = new HashMap<>();
+        Scope outer = new Scope(query, query.radius(), TOLERANCE);
         for (Copy copy : rows) {
             Copy twin = shown.put(copy.item(), copy);
-            if (twin != null) {
+            if (twin != null && (query.kind() != Kind.PAGED || isStill(read, copy.item()))) {
                 wrong(twin.place().equals(copy.place()) ? EXACT : MOVES, read, "has both " + twin + " and " + copy);
             }
-            judgeShown(read, copy);
+            judgeShown(read, copy, outer);
         }
         if (read.distanceError() > TOLERANCE) {
             wrong(EXACT, read, "has a distance that is off by " + read.distanceError() + " m");
         }
-        if (query.kind() == Kind.NEAREST || query.kind() == Kind.SORTED) {
+        if (query.limit() > 0 || query.kind() == Kind.SORTED) {
             judgeOrder(read, rows);
         }
-        boolean full = query.limit() > 0 && rows.size() >= query.limit();
+        boolean full = query.kind() == Kind.NEAREST && rows.size() >= query.limit();
         judgeAbsent(read, shown, full ? query.centre().metersTo(rows.getLast().place()) : query.radius());
         if (read.call().role() == Role.FINAL && query.kind() != Kind.GET) {
             lastOfKind.put(query.kind(), new HashSet<>(rows));
@@ -81,16 +80,15 @@ final class AnswerRules {
         if (!call.ok()) {
             return;
         }
-        Vector centre = query.centre().vector();
-        double inner = Place.chordOf(query.radius() - TOLERANCE);
-        double outer = Place.chordOf(query.radius() + TOLERANCE);
+        Scope inner = new Scope(query, query.radius(), -TOLERANCE);
+        Scope outer = new Scope(query, query.radius(), TOLERANCE);
         long least = 0;
         long most = 0;
         for (Life life : history.lives.values()) {
-            if (life.everWithin(centre, outer) && inLayers(query, life.layer)) {
+            if (outer.concerns(life)) {
                 List<State> possible = life.during(call.start(), call.end());
-                least += allInside(possible, centre, inner) ? 1 : 0;
-                most += possible.stream().anyMatch(state -> allInside(List.of(state), centre, outer)) ? 1 : 0;
+                least += inner.holdsAll(possible) ? 1 : 0;
+                most += possible.stream().anyMatch(outer::holds) ? 1 : 0;
             }
         }
         verdicts.count(EXACT, query.searches() ? "counts of a circle" : "counts of a layer", 1);
@@ -124,7 +122,11 @@ final class AnswerRules {
         verdicts.count(EXACT, "  through HTTP", searched && call.http());
         verdicts.count(EXACT, "  nearest N", searched && query.kind() == Kind.NEAREST);
         verdicts.count(EXACT, "  without values", searched && query.bare());
-        verdicts.count(EXACT, "  streamed in several pages", searched && read.pages() > 1);
+        verdicts.count(
+                EXACT, "  streamed in several pages", searched && query.kind() == Kind.STREAM && read.pages() > 1);
+        verdicts.count(EXACT, "  with conditions", searched && !query.where().isEmpty());
+        verdicts.count(EXACT, "  in a polygon", searched && query.polygon() != null);
+        verdicts.count(EXACT, "  page by page", searched && query.kind() == Kind.PAGED);
         verdicts.count(EXACT, "exports", call.ok() && query.kind() == Kind.EXPORT);
         verdicts.count(EXACT, "items in answers", read.copies().length);
         verdicts.count(EXACT, "reads that failed", !call.ok());
@@ -134,47 +136,68 @@ final class AnswerRules {
                 searched && history.rebalanced(call.start(), call.end()) ? 1 : 0);
     }
 
-    private void judgeShown(Read read, Copy copy) {
+    private void judgeShown(Read read, Copy copy, Scope scope) {
         Query query = read.query();
-        boolean wanted = query.kind() == Kind.GET
-                ? query.item().equals(copy.item())
-                : inLayers(query, Query.layerOf(copy.item()));
-        if (!wanted || query.centre().metersTo(copy.place()) > query.radius() + TOLERANCE) {
-            wrong(EXACT, read, "has what was not asked for: " + copy);
-        }
+        Call call = read.call();
         List<State> origins = history.origins(copy);
         if (origins.isEmpty()) {
             return;
         }
-        if (query.bare() ? !copy.value().isEmpty() : origins.stream().noneMatch(state -> hasValueOf(copy, state))) {
-            wrong(EXACT, read, "has the wrong value in " + copy);
+        List<State> fitting = origins.stream()
+                .filter(state -> shows(copy, state, query.bare()))
+                .toList();
+        if (fitting.isEmpty()) {
+            wrong(
+                    EXACT,
+                    read,
+                    "has the wrong value, fields or expiry in " + copy + ", for " + origins.getFirst().content);
+            return;
         }
-        if (origins.stream()
-                .noneMatch(
-                        state -> state.possible(read.call().start(), read.call().end()))) {
-            State state = origins.getFirst();
-            String when = state.sent > read.call().end()
+        boolean wanted =
+                query.kind() == Kind.GET ? query.item().equals(copy.item()) : query.takes(Query.layerOf(copy.item()));
+        if (!wanted || !scope.holds(fitting.getFirst())) {
+            wrong(EXACT, read, "has what was not asked for: " + copy);
+        }
+        List<State> possible = fitting.stream()
+                .filter(state -> state.possible(call.start(), call.end()))
+                .toList();
+        if (possible.isEmpty()) {
+            State state = fitting.getFirst();
+            String when = state.sent > call.end()
                     ? "was not yet written"
-                    : "had been replaced for " + (read.call().start() - state.replaced) / 1000 + " us";
+                    : "had been " + (state.overdue ? "overdue" : "replaced") + " for "
+                            + (call.start() - state.replaced) / 1000 + " us";
             wrong(MOVES, read, "has " + copy + ", which " + when);
+        } else if (possible.getFirst().setBack) {
+            verdicts.count(DURABLE, "items in answers that an announced loss had set back", 1);
         }
     }
 
-    private static boolean hasValueOf(Copy copy, State state) {
-        return Objects.requireNonNull(state.write).change().value().equals(copy.value());
+    private static boolean shows(Copy copy, State state, boolean bare) {
+        Content content = Objects.requireNonNull(state.content);
+        return copy.value().equals(bare ? "" : content.value())
+                && copy.fields().equals(content.fields())
+                && copy.expires() == (content.timer() != null);
+    }
+
+    /** Over several pages, only an item that did not change must come exactly once. */
+    private boolean isStill(Read read, String item) {
+        Life life = history.lives.get(item);
+        return life == null
+                || life.during(read.call().start(), read.call().end()).size() == 1;
     }
 
     private void judgeOrder(Read read, List<Copy> rows) {
         Query query = read.query();
-        if (query.limit() > 0 && rows.size() > query.limit()) {
+        if (query.limit() > 0 && rows.size() > query.limit() * read.pages()) {
             wrong(EXACT, read, "has " + rows.size() + " items");
         }
         for (int i = 1; i < rows.size(); i++) {
             Copy a = rows.get(i - 1);
             Copy b = rows.get(i);
-            // The run's layers are of one length, so whole names sort as layer, then id.
+
             boolean ordered = a.place().equals(b.place())
-                    ? Arrays.compareUnsigned(a.item().getBytes(UTF_8), b.item().getBytes(UTF_8)) <= 0
+                    ? Arrays.compareUnsigned(byLayerAndId(a), byLayerAndId(b)) <= 0
                     : query.centre().metersTo(a.place()) <= query.centre().metersTo(b.place()) + TOLERANCE;
             if (!ordered) {
                 wrong(EXACT, read, "has " + a + " before " + b);
@@ -182,19 +205,22 @@ final class AnswerRules {
         }
     }
 
+    private static byte[] byLayerAndId(Copy copy) {
+        return (Query.layerOf(copy.item()) + "\0" + Query.idOf(copy.item())).getBytes(UTF_8);
+    }
+
     private void judgeAbsent(Read read, Map<String, Copy> shown, double radius) {
         Query query = read.query();
-        Vector centre = query.centre().vector();
-        double chord = Place.chordOf(radius - TOLERANCE);
+        Scope scope = new Scope(query, radius, -TOLERANCE);
         Collection<Life> lives = query.kind() == Kind.GET
                 ? Stream.ofNullable(history.lives.get(query.item())).toList()
                 : history.lives.values();
         for (Life life : lives) {
-            if (!life.everWithin(centre, chord) || !inLayers(query, life.layer)) {
+            if (!scope.concerns(life)) {
                 continue;
             }
             List<State> possible = life.during(read.call().start(), read.call().end());
-            if (possible.isEmpty() || !allInside(possible, centre, chord)) {
+            if (!scope.holdsAll(possible) || (query.kind() == Kind.PAGED && possible.size() > 1)) {
                 continue;
             }
             if (possible.size() > 1 && query.searches()) {
@@ -206,19 +232,10 @@ final class AnswerRules {
         }
     }
 
-    private static boolean allInside(List<State> states, Vector centre, double chord) {
-        for (State state : states) {
-            if (state.vector == null || state.vector.chord(centre) > chord) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     private void countMove(Read read, List<State> possible) {
         State to = possible.get(0);
         State from = possible.get(1);
-        if (from.acknowledged == Life.NEVER) {
+        if (from.acknowledged == Life.NEVER || Objects.equals(from.place, to.place)) {
             return;
         }
         verdicts.exercised(MOVES, "items that moved within a circle while it was searched", 1);
@@ -232,10 +249,6 @@ final class AnswerRules {
 
     private static Set<String> holders(Layout layout, State state) {
         return layout.holders(List.of(Cells.at(Objects.requireNonNull(state.place))));
-    }
-
-    private static boolean inLayers(Query query, String layer) {
-        return query.layers().isEmpty() || query.layers().contains(layer);
     }
 
     /** What a get or a final read gets wrong is lost, rather than missed. */

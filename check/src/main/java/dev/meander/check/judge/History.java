@@ -2,24 +2,41 @@ package dev.meander.check.judge;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event;
+import dev.meander.check.history.Event.Calm;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Drop;
 import dev.meander.check.history.Event.Layout;
+import dev.meander.check.history.Event.Loss;
+import dev.meander.check.history.Event.Range;
 import dev.meander.check.history.Event.Write;
 import dev.meander.check.history.Place;
 import dev.meander.check.judge.Life.State;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A record, indexed. */
 final class History {
+    /** An item is gone this long after its time, if the cluster is healthy meanwhile. */
+    private static final long EXPIRY_DELAY = Duration.ofSeconds(5).toNanos();
+
+    /** Saved patches that the writes before them do not allow. */
+    final List<Write> unexplained = new ArrayList<>();
+
     final Map<String, Life> lives = new TreeMap<>();
     final NavigableMap<Long, Layout> layouts = new TreeMap<>();
 
@@ -29,14 +46,11 @@ final class History {
             return new Mark(copy.item(), copy.place(), copy.value());
         }
 
-        static List<Mark> of(Change put) {
-            Place place = put.place();
-            return place == null
-                    ? List.of()
-                    : Stream.of(put.value(), "")
-                            .distinct()
-                            .map(value -> new Mark(put.item(), place, value))
-                            .toList();
+        static List<Mark> of(String item, Content content) {
+            return Stream.of(content.value(), "")
+                    .distinct()
+                    .map(value -> new Mark(item, content.place(), value))
+                    .toList();
         }
     }
 
@@ -51,22 +65,101 @@ final class History {
     History(List<Event> events) {
         this.events = events;
         all(Layout.class).forEach(layout -> layouts.put(layout.at(), layout));
-        for (Write write : all(Write.class)) {
-            Life life = lives.computeIfAbsent(write.change().item(), Life::new);
-            if (write.call().ok() || write.call().unknown()) {
-                State state = life.add(write);
-                Mark.of(write.change()).forEach(mark -> puts.put(mark, state));
-            } else {
-                Mark.of(write.change()).forEach(mark -> refused.put(mark, write));
-            }
-        }
+        List<Loss> losses = all(Loss.class);
+        List<Drop> drops = all(Drop.class);
+        Set<String> patched = new HashSet<>();
+        Multimaps.index(all(Write.class), write -> write.change().item())
+                .asMap()
+                .forEach((item, writes) -> {
+                    if (writes.stream()
+                            .anyMatch(write -> write.change().extras().patch())) {
+                        patched.add(item);
+                    }
+                    lives.put(item, life(item, List.copyOf(writes), patched.contains(item), losses));
+                });
+        index();
         for (Copy copy : all(Copy.class)) {
             copies.put(copy.number(), copy);
-            if (!copy.value().isEmpty()) {
+            // Patches pass a value on, so there it does not name one write.
+            if (!copy.value().isEmpty() && !patched.contains(copy.item())) {
                 origins(copy).forEach(state -> state.version = copy.version());
             }
         }
-        lives.values().forEach(Life::seal);
+        for (Life life : lives.values()) {
+            List<Drop> own = drops.stream()
+                    .filter(drop -> drop.layer().equals(life.layer))
+                    .toList();
+            own.forEach(drop -> life.add(new Write(Change.of(life.item, null, ""), drop.call(), 0, null), null));
+            life.seal();
+            own.stream().map(Drop::call).filter(Event.Call::ok).forEach(life::dropped);
+        }
+        for (Loss loss : losses) {
+            Predicate<Place> lost = lostGround(loss);
+            lives.values().forEach(life -> life.setBack(loss, lost));
+        }
+        List<Calm> calms = all(Calm.class);
+        lives.values().forEach(life -> life.expire(due -> goneBy(due, calms)));
+        index();
+    }
+
+    private Life life(String item, List<Write> writes, boolean patched, List<Loss> losses) {
+        Life life = new Life(item);
+        List<Write> stored = new ArrayList<>();
+        for (Write write : writes) {
+            Change change = write.change();
+            boolean possible = write.call().ok() || write.call().unknown();
+            if (possible && change.deletes()) {
+                life.add(write, null);
+            } else if (possible) {
+                stored.add(write);
+            } else if (change.place() != null && !change.extras().patch()) {
+                Mark.of(item, Content.ofPut(write)).forEach(mark -> refused.put(mark, write));
+            }
+        }
+        Patches patches = patched ? new Patches(stored, losses) : null;
+        for (Write write : stored) {
+            Set<Content> contents = patches == null ? Set.of(Content.ofPut(write)) : patches.after(write);
+            contents.forEach(content -> life.add(write, content));
+            if (contents.isEmpty() && write.call().ok()) {
+                unexplained.add(write);
+            }
+        }
+        return life;
+    }
+
+    private void index() {
+        puts.clear();
+        for (Life life : lives.values()) {
+            for (State state : life.states) {
+                if (state.content != null) {
+                    Mark.of(life.item, state.content).forEach(mark -> puts.put(mark, state));
+                }
+            }
+        }
+    }
+
+    /** The ground of the named ranges, as the statuses around the loss show it. */
+    private Predicate<Place> lostGround(Loss loss) {
+        List<Long> named = loss.ranges();
+        if (named == null) {
+            return _ -> true;
+        }
+        long from = Objects.requireNonNullElse(layouts.floorKey(loss.since()), 0L);
+        List<Cells> ground = layouts.subMap(from, loss.accepted()).values().stream()
+                .flatMap(layout -> layout.ranges().stream())
+                .filter(range -> named.contains(range.id()))
+                .map(Range::cells)
+                .distinct()
+                .toList();
+        return place -> ground.stream().anyMatch(Cells.at(place)::meets);
+    }
+
+    private static long goneBy(long due, List<Calm> calms) {
+        return calms.stream()
+                .filter(calm -> Math.max(due, calm.start()) + EXPIRY_DELAY <= calm.end())
+                .mapToLong(calm -> Math.max(due, calm.start()) + EXPIRY_DELAY)
+                .min()
+                .orElse(Life.NEVER);
     }
 
     <T extends Event> List<T> all(Class<T> kind) {
@@ -77,15 +170,13 @@ final class History {
         return Objects.requireNonNull(copies.get(number), "the record lacks a copy that an answer names");
     }
 
-    /** The puts that may have made this copy. There are several only if it has no value and they are all in doubt. */
+    /** The states that this copy may show: those of its version, or else those whose version is not known. */
     List<State> origins(Copy copy) {
         List<State> alike = alike(copy);
-        for (State state : alike) {
-            if (state.version == copy.version()) {
-                return List.of(state);
-            }
-        }
-        return alike.stream().filter(state -> state.version == 0).toList();
+        long version = alike.stream().anyMatch(state -> state.version == copy.version()) ? copy.version() : 0;
+        return alike.stream()
+                .filter(state -> state.version == version || state.setBack)
+                .toList();
     }
 
     /** The puts that fit the copy but for its version. */

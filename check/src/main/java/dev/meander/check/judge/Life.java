@@ -1,15 +1,21 @@
 package dev.meander.check.judge;
 
+import dev.meander.check.history.Event.Call;
+import dev.meander.check.history.Event.Loss;
 import dev.meander.check.history.Event.Write;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Place.Vector;
 import dev.meander.check.history.Query;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class Life {
     static final long NEVER = Long.MAX_VALUE;
 
+    /** How much sooner than its time an item may seem to go, since the servers count whole milliseconds on another clock. */
+    private static final Duration CLOCK_GRAIN = Duration.ofMillis(20);
+
     static final class State {
-        /** Null for the absence before the first write. */
+        /** Null for an absence that no write made. */
         final @Nullable Write write;
 
+        final @Nullable Content content;
         final @Nullable Place place;
         final @Nullable Vector vector;
         final long sent;
@@ -35,25 +45,22 @@ final class Life {
 
         long replaced = NEVER;
 
+        /** Whether it stands for the return of an earlier state, after a loss. It may have a new version then. */
+        boolean setBack;
+
+        /** Whether it ends because it had to have expired. */
+        boolean overdue;
+
         /** The latest {@link #replaced} of this state and all before it, which ends a walk backwards. */
         private long horizon;
 
-        private State() {
-            write = null;
-            place = null;
-            vector = null;
-            sent = -1;
-            acknowledged = -1;
-        }
-
-        private State(Write write) {
+        private State(@Nullable Write write, @Nullable Content content, long sent, long acknowledged) {
             this.write = write;
-            place = write.change().place();
+            this.content = content;
+            this.sent = sent;
+            this.acknowledged = acknowledged;
+            place = content == null ? null : content.place();
             vector = place == null ? null : place.vector();
-            sent = write.call().start();
-            acknowledged = write.call().ok() ? write.call().end() : NEVER;
-            boolean changedNothing = place == null && Boolean.FALSE.equals(write.existed());
-            version = changedNothing ? 0 : write.version();
         }
 
         boolean possible(long start, long end) {
@@ -63,7 +70,7 @@ final class Life {
 
     final String item;
     final String layer;
-    final List<State> states = new ArrayList<>(List.of(new State()));
+    final List<State> states = new ArrayList<>(List.of(new State(null, null, -1, -1)));
     private final List<State> saved = new ArrayList<>();
     private final List<State> inDoubt = new ArrayList<>();
 
@@ -72,26 +79,30 @@ final class Life {
 
     private double reach;
 
+    private NavigableMap<Long, Long> bySending = new TreeMap<>();
+
     Life(String item) {
         this.item = item;
         layer = Query.layerOf(item);
     }
 
-    /** Takes a write that was saved or is in doubt. */
-    State add(Write write) {
-        State state = new State(write);
+    /** Takes a write that was saved or is in doubt, and what it may have left. */
+    void add(Write write, @Nullable Content content) {
+        Call call = write.call();
+        State state = new State(write, content, call.start(), call.ok() ? call.end() : NEVER);
+        boolean changedNothing = content == null && Boolean.FALSE.equals(write.existed());
+        state.version = changedNothing ? 0 : write.version();
         states.add(state);
         if (state.vector != null) {
             first = first == null ? state.vector : first;
             reach = Math.max(reach, first.chord(state.vector));
         }
-        return state;
     }
 
     /** Called once, when all writes and versions are in. */
     void seal() {
         states.sort(Comparator.comparingLong(state -> state.sent));
-        NavigableMap<Long, Long> bySending = earliestAcknowledgements(state -> state.sent);
+        bySending = earliestAcknowledgements(state -> state.sent);
         NavigableMap<Long, Long> byVersion = earliestAcknowledgements(state -> state.version);
         long horizon = -1;
         for (State state : states) {
@@ -105,6 +116,83 @@ final class Life {
                 saved.add(state);
             }
         }
+    }
+
+    /** Once sealed: a drop that succeeds ends every state, also those of patches beside it, unless a put was beside it. */
+    void dropped(Call drop) {
+        boolean putBeside = states.stream()
+                .anyMatch(state -> state.write != null
+                        && state.content != null
+                        && !state.write.change().extras().patch()
+                        && state.acknowledged >= drop.start());
+        if (!putBeside) {
+            states.stream()
+                    .filter(state -> state.content != null)
+                    .forEach(state -> state.replaced = Math.min(state.replaced, drop.end()));
+        }
+    }
+
+    /**
+     * Once sealed: an item that was being written on lost ground may go back to any state that it had meanwhile, or be gone if it was moving. If it was listed as set back, it may go back further, to what a set-aside folder held. A write that was sent after the loss ends that.
+     */
+    void setBack(Loss loss, Predicate<Place> lost) {
+        List<State> meanwhile = new ArrayList<>(during(loss.since(), loss.until()));
+        List<Place> places = meanwhile.stream()
+                .map(state -> state.place)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        boolean written =
+                meanwhile.stream().anyMatch(state -> state.write != null && loss.threatens(state.write.call()));
+        if (written && places.stream().anyMatch(lost)) {
+            if (places.size() > 1) {
+                meanwhile.add(states.getFirst());
+            }
+            if (loss.setBack().contains(item)) {
+                saved.stream()
+                        .filter(state -> state.content != null && state.replaced < loss.since())
+                        .forEach(meanwhile::add);
+            }
+            for (State old : meanwhile) {
+                allow(old.write, old.content, loss.accepted(), above(bySending, loss.until())).setBack = true;
+            }
+        }
+    }
+
+    /**
+     * Once sealed: a state with a time to live may give way to absence when that has passed, and must before long.
+     *
+     * @param goneBy by when an item must be gone that is due at some time
+     */
+    void expire(LongUnaryOperator goneBy) {
+        for (State state : List.copyOf(states)) {
+            Write timer = state.content == null ? null : state.content.timer();
+            if (timer == null) {
+                continue;
+            }
+            long ttl = (long) (timer.change().extras().ttl() * 1e9);
+            long earliest = Math.max(state.sent, timer.call().start() + ttl - CLOCK_GRAIN.toNanos());
+            if (earliest <= state.replaced) {
+                var _ = allow(null, null, earliest, state.replaced);
+                if (state.acknowledged != NEVER) {
+                    long due = Math.max(
+                            state.acknowledged,
+                            (timer.call().ok() ? timer.call().end() : state.acknowledged) + ttl);
+                    state.overdue = goneBy.applyAsLong(due) < state.replaced;
+                    state.replaced = Math.min(state.replaced, goneBy.applyAsLong(due));
+                }
+            }
+        }
+    }
+
+    private State allow(@Nullable Write write, @Nullable Content content, long from, long until) {
+        State state = new State(write, content, from, NEVER);
+        state.replaced = until;
+        if (from <= until) {
+            states.add(state);
+            inDoubt.add(state);
+        }
+        return state;
     }
 
     /** For each key, the first acknowledgement among the states with that key or a higher one. */

@@ -55,7 +55,8 @@ final class OutageRules {
     }
 
     private void judgeSearch(Query query, Call call) {
-        if (isLost(query.centre())) {
+        // A polygon may have its hole there.
+        if (query.polygon() == null && isLost(query.centre())) {
             verdicts.exercised(WHOLE, "searches of ground without a majority", 1);
             if (call.ok()) {
                 verdicts.violated(WHOLE, call.start(), query + " was answered without " + outage.servers());

@@ -57,7 +57,8 @@ public final class Verdicts {
     void violated(Promise promise, long at, String how) {
         Tally tally = tally(promise);
         if (tally.violations++ < EXAMPLES) {
-            tally.examples.add(String.format(Locale.ROOT, "at %.3f s: %s", at / 1e9, how));
+            tally.examples.add(
+                    String.format(Locale.ROOT, "at %.3f s: %s", at / 1e9, how.replaceAll("\\p{Cntrl}", "?")));
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.meander.check.load;
 
 import dev.meander.check.history.Change;
-import dev.meander.check.history.Change.Condition;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Count;
@@ -23,6 +22,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -37,11 +37,18 @@ public final class Clients implements AutoCloseable {
     /** Small, so that modest answers take many pages. */
     private static final int PAGE_BYTES = 4096;
 
+    /** Each has connections of its own, which a server may serve on different threads. */
+    private static final int CLIENTS = 6;
+
     private static final Duration LAYOUT_PATIENCE = Duration.ofSeconds(15);
     private static final double HTTP_SHARE = 0.15;
 
     /** A read, with what it showed. */
-    record Seen(Read read, List<Row> rows) {}
+    record Seen(Read read, List<Row> rows) {
+        boolean ok() {
+            return read.call().ok();
+        }
+    }
 
     private final Recorder recorder;
     private final List<JavaDoor> hasty = new ArrayList<>();
@@ -55,16 +62,18 @@ public final class Clients implements AutoCloseable {
             Function<ClientOptions, MeanderClient> connect,
             @Nullable URI gateway) {
         this.recorder = recorder;
-        hasty.add(new JavaDoor(connect.apply(options.withTimeout(LOAD_TIMEOUT)), LOAD_TIMEOUT));
-        hasty.add(
-                new JavaDoor(connect.apply(options.withTimeout(LOAD_TIMEOUT).withPageBytes(PAGE_BYTES)), LOAD_TIMEOUT));
+        ClientOptions hurried = options.withTimeout(LOAD_TIMEOUT);
+        for (int i = 0; i < CLIENTS; i++) {
+            hasty.add(new JavaDoor(
+                    connect.apply(i % 2 == 0 ? hurried : hurried.withPageBytes(PAGE_BYTES)), LOAD_TIMEOUT));
+        }
         patient = new JavaDoor(connect.apply(options), options.timeout());
         http = gateway == null ? null : new HttpDoor(gateway);
     }
 
     /** A put with a value that no other has, or without a place a delete. */
     Change change(String item, @Nullable Place place) {
-        return new Change(item, place, "w" + values.incrementAndGet(), Condition.NONE, 0);
+        return Change.of(item, place, "w" + values.incrementAndGet());
     }
 
     Write write(Change change, RandomGenerator random) {
@@ -81,6 +90,10 @@ public final class Clients implements AutoCloseable {
 
     Seen read(Query query, Role role) {
         return read(query, role, patient);
+    }
+
+    Seen readOverHttp(Query query) {
+        return read(query, Role.PROBE, Objects.requireNonNull(http));
     }
 
     void count(Query query, RandomGenerator random) {
@@ -154,11 +167,12 @@ public final class Clients implements AutoCloseable {
             call = ended(role, door, start, bounded, e);
         }
         int[] copies = answer.rows().stream()
-                .mapToInt(row -> recorder.number(row.item(), row.place(), row.value(), row.version()))
+                .mapToInt(row -> recorder.number(row.copy()))
                 .toArray();
         double distanceError = answer.rows().stream()
                 .filter(_ -> query.searches())
-                .mapToDouble(row -> Math.abs(row.distance() - query.centre().metersTo(row.place())))
+                .mapToDouble(row -> Math.abs(
+                        row.distance() - query.centre().metersTo(row.copy().place())))
                 .max()
                 .orElse(0);
         Read read = new Read(query, call, copies, answer.pages(), distanceError, answer.route());

@@ -1,8 +1,8 @@
 package dev.meander.check.load;
 
 import dev.meander.check.history.Change;
+import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Route;
-import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 interface Door extends AutoCloseable {
     record Saved(long version, @Nullable Boolean existed) {}
 
-    record Row(String item, Place place, String value, long version, double distance) {}
+    record Row(Copy copy, double distance) {}
 
     record Rows(List<Row> rows, int pages, @Nullable Route route) {}
 

@@ -3,10 +3,12 @@ package dev.meander.check.load;
 import com.google.common.net.UrlEscapers;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
+import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Values;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import java.io.IOException;
@@ -51,7 +53,8 @@ final class HttpDoor implements Door {
         if (place == null) {
             return new Saved(0, send("DELETE", path, null).required("deleted").asBoolean());
         }
-        JsonNode reply = send("PUT", path, Map.of("lat", place.lat(), "lon", place.lon(), "value", change.value()));
+        JsonNode reply = send(
+                "PUT", path, Map.of("lat", place.lat(), "lon", place.lon(), "value", Values.expand(change.value())));
         return new Saved(version(reply), null);
     }
 
@@ -89,7 +92,7 @@ final class HttpDoor implements Door {
         }
     }
 
-    private static String path(String item) {
+    static String path(String item) {
         return "/v1/layers/" + Query.layerOf(item) + "/items/"
                 + UrlEscapers.urlPathSegmentEscaper().escape(Query.idOf(item));
     }
@@ -99,12 +102,15 @@ final class HttpDoor implements Door {
     }
 
     private static Row row(JsonNode item) {
-        return new Row(
+        Copy copy = new Copy(
+                0,
                 item.required("layer").asString() + "/" + item.required("id").asString(),
                 new Place(item.required("lat").asDouble(), item.required("lon").asDouble()),
-                item.path("value").asString(""),
+                Values.shorten(item.path("value").asString("")),
                 version(item),
-                item.path("distance_m").asDouble(0));
+                Map.of(),
+                false);
+        return new Row(copy, item.path("distance_m").asDouble(0));
     }
 
     private static Route route(JsonNode explain) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
+import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Values;
 import dev.meander.client.Answer;
 import dev.meander.client.Explain;
 import dev.meander.client.Item;
@@ -18,6 +20,7 @@ import dev.meander.client.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Calls through the Java client. */
 record JavaDoor(MeanderClient client, Duration timeout) implements Door {
@@ -50,7 +53,12 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         Place place = change.place();
         Write write = place == null
                 ? Write.delete(layer, id)
-                : Write.put(layer, id, place.lat(), place.lon(), change.value().getBytes(UTF_8));
+                : Write.put(
+                        layer,
+                        id,
+                        place.lat(),
+                        place.lon(),
+                        Values.expand(change.value()).getBytes(UTF_8));
         return switch (change.condition()) {
             case NONE -> write;
             case ABSENT -> write.ifAbsent();
@@ -75,6 +83,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             case SORTED -> pages.add(client.search(search.sorted()));
             case NEAREST -> pages.add(client.search(search.nearest(query.limit())));
             case STREAM -> client.stream(search, pages::add);
+            case PAGED -> throw new UnsupportedOperationException();
             case GET ->
                 client.get(Query.layerOf(query.item()), Query.idOf(query.item()))
                         .ifPresent(item -> rows.add(row(item, 0)));
@@ -88,12 +97,15 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     }
 
     private static Row row(Item item, double distance) {
-        return new Row(
+        Copy copy = new Copy(
+                0,
                 item.layer() + "/" + item.id(),
                 new Place(item.lat(), item.lon()),
-                item.text(),
+                Values.shorten(item.text()),
                 item.version(),
-                distance);
+                Map.of(),
+                false);
+        return new Row(copy, distance);
     }
 
     private static Route route(Explain explain) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Waiting, and doing things side by side. */
 public final class Tasks {
@@ -20,6 +21,10 @@ public final class Tasks {
 
     public static void sleep(Duration time) {
         Uninterruptibles.sleepUninterruptibly(time);
+    }
+
+    public static void sleep(RandomGenerator random, int leastMillis, int mostMillis) {
+        sleep(Duration.ofMillis(random.nextInt(leastMillis, mostMillis)));
     }
 
     public static boolean eventually(BooleanSupplier done) {

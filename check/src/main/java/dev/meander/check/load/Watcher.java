@@ -95,8 +95,15 @@ public final class Watcher implements AutoCloseable {
                 range.getKind(),
                 Cells.ofSpan(span.getStartCell(), span.getEndCell(), span.getEndHash()),
                 range.getLeader(),
-                List.copyOf(range.getReplicasList()),
-                List.copyOf(range.getLearnersList()));
+                names(range.getReplicasList()),
+                names(range.getLearnersList()));
+    }
+
+    /** A replica on a disk that has been replaced still has its server's address. */
+    private static List<String> names(List<String> replicas) {
+        return replicas.stream()
+                .map(name -> name.replace(" (its old disk)", ""))
+                .toList();
     }
 
     @Override

@@ -66,7 +66,10 @@ public final class Workload implements Load {
         hire(4, 0.01 * rate, (_, random) -> clients.read(sometimesBare(wideSearch(random), random), random));
         hire(4, 0.02 * rate, (_, random) -> clients.read(anyGet(random), random));
         hire(2, 0.005 * rate, (_, random) -> clients.count(anyCount(random), random));
-        crew.repeat(0.2, random -> clients.read(Query.everything(Kind.EXPORT, world.layers()), random));
+        if (world.alone()) {
+            new Twins(clients).start(crew, 0.02 * rate);
+        }
+        crew.repeat(0.2, random -> clients.read(Query.everything(Kind.EXPORT, world.lasting()), random));
     }
 
     private interface Job {
@@ -115,7 +118,8 @@ public final class Workload implements Load {
         clients.write(
                 seen.rows().isEmpty()
                         ? change.when(Condition.ABSENT, 0)
-                        : change.when(Condition.VERSION, seen.rows().getFirst().version()),
+                        : change.when(
+                                Condition.VERSION, seen.rows().getFirst().copy().version()),
                 random);
     }
 

@@ -3,13 +3,15 @@ package dev.meander.check.load;
 import dev.meander.check.history.Place;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Where a run's items are, and what they are called.
  *
- * @param run in the names of its two layers, so that a run meets no items but its own
+ * @param run in the names of its layers, so that a run meets no items but its own
+ * @param alone whether the cluster is the check's own, where it may also use the layer of the {@link Twins}
  */
-public record World(String run) {
+public record World(String run, boolean alone) {
     static final double TOWN_METERS = 3000;
 
     static final List<Place> TOWNS = List.of(
@@ -36,8 +38,17 @@ public record World(String run) {
         return List.of(layer(0), layer(1));
     }
 
+    /** All that keep items to the end. */
+    List<String> lasting() {
+        return alone ? Stream.concat(layers().stream(), Stream.of(Twins.LAYER)).toList() : layers();
+    }
+
     private String layer(int number) {
-        return "check-" + run + "-" + number % 2;
+        return layer(Integer.toString(number % 2));
+    }
+
+    String layer(String name) {
+        return "check-" + run + "-" + name;
     }
 
     /** In the first layer ids have odd endings. In the second they share a long beginning, but for a few visitors'. */

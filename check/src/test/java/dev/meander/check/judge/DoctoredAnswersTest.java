@@ -71,7 +71,7 @@ class DoctoredAnswersTest {
 
     @Test
     void aWriteAppliedTwice() {
-        story.read(CIRCLE, ok(3, 4), new Copy(0, first.item(), HERE, first.value(), 7));
+        story.read(CIRCLE, ok(3, 4), Story.copy(first.item(), HERE, first.value(), 7));
         assertThat(story.broken()).containsExactly(DURABLE);
     }
 
@@ -139,7 +139,7 @@ class DoctoredAnswersTest {
 
     @Test
     void anItemAtAPlaceThatNobodyWrote() {
-        story.read(CIRCLE, ok(3, 4), new Copy(0, first.item(), NEAR, first.value(), 1));
+        story.read(CIRCLE, ok(3, 4), Story.copy(first.item(), NEAR, first.value(), 1));
         assertThat(story.broken()).containsExactly(EXACT);
     }
 
@@ -268,13 +268,13 @@ class DoctoredAnswersTest {
 
     @Test
     void aVersionThatIsUnpackedWrongly() {
-        story.read(CIRCLE.withoutValues(), ok(3, 4), new Copy(0, first.item(), HERE, "", 257));
+        story.read(CIRCLE.withoutValues(), ok(3, 4), Story.copy(first.item(), HERE, "", 257));
         assertThat(story.broken()).containsExactly(DURABLE);
     }
 
     @Test
     void anIdThatIsJoinedWrongly() {
-        story.read(CIRCLE.withoutValues(), ok(3, 4), bare(first), new Copy(0, "bikes/aa", HERE, "", 1));
+        story.read(CIRCLE.withoutValues(), ok(3, 4), bare(first), Story.copy("bikes/aa", HERE, "", 1));
         assertThat(story.broken()).containsExactly(EXACT);
     }
 
@@ -307,7 +307,7 @@ class DoctoredAnswersTest {
     }
 
     private static Copy bare(Copy copy) {
-        return new Copy(0, copy.item(), copy.place(), "", copy.version());
+        return Story.copy(copy.item(), copy.place(), "", copy.version());
     }
 
     private static Call last() {

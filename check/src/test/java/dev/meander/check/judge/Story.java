@@ -18,6 +18,7 @@ import dev.meander.check.history.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** A record that is made up, with times in seconds. */
 final class Story {
@@ -79,15 +80,15 @@ final class Story {
     }
 
     Copy write(String id, Place place, Call call, long version, Condition condition, long ifVersion) {
-        Change change = new Change("bikes/" + id, place, "w" + events.size(), condition, ifVersion);
+        Change change = Change.of("bikes/" + id, place, "w" + events.size()).when(condition, ifVersion);
         events.add(new Write(change, call, call.ok() ? version : 0, null));
-        return new Copy(0, change.item(), place, change.value(), version);
+        return copy(change.item(), place, change.value(), version);
     }
 
     Copy writeEmpty(String id, Place place, Call call, long version) {
-        Change change = new Change("bikes/" + id, place, "", Condition.NONE, 0);
+        Change change = Change.of("bikes/" + id, place, "");
         events.add(new Write(change, call, call.ok() ? version : 0, null));
-        return new Copy(0, change.item(), place, "", version);
+        return copy(change.item(), place, "", version);
     }
 
     void read(Query query, Call call, Copy... shown) {
@@ -101,16 +102,16 @@ final class Story {
 
     private int number(Copy copy) {
         for (Event event : events) {
-            if (event instanceof Copy known && known.equals(numbered(copy, known.number()))) {
+            if (event instanceof Copy known && known.equals(copy.numbered(known.number()))) {
                 return known.number();
             }
         }
-        events.add(numbered(copy, events.size()));
+        events.add(copy.numbered(events.size()));
         return events.size() - 1;
     }
 
-    private static Copy numbered(Copy copy, int number) {
-        return new Copy(number, copy.item(), copy.place(), copy.value(), copy.version());
+    static Copy copy(String item, Place place, String value, long version) {
+        return new Copy(0, item, place, value, version, Map.of(), false);
     }
 
     List<Promise> broken() {

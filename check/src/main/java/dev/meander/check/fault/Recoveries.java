@@ -1,0 +1,150 @@
+package dev.meander.check.fault;
+
+import static dev.meander.check.history.Promise.DURABLE;
+import static dev.meander.check.history.Promise.WHOLE;
+import static java.util.stream.Collectors.toSet;
+
+import dev.meander.check.fault.Outages.Target;
+import dev.meander.check.history.Event.Loss;
+import dev.meander.check.history.Event.Tally;
+import dev.meander.check.history.Recorder;
+import dev.meander.check.load.Tasks;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** Faults that take an operator and {@code meander recover}, and after which some recent writes may be gone. */
+final class Recoveries {
+    /** A write that was acknowledged this long ago in a healthy cluster has reached its third replica. */
+    private static final Duration SPREAD = Duration.ofSeconds(3);
+
+    private final Outages outages;
+    private final Rig rig;
+    private final Recorder recorder;
+    private final Health health;
+    private final RandomGenerator random;
+
+    Recoveries(Outages outages, Health health, RandomGenerator random) {
+        this.outages = outages;
+        this.health = health;
+        this.random = random;
+        rig = outages.rig();
+        recorder = outages.recorder();
+    }
+
+    /**
+     * One replica of some ground loses its disk, and another is away until it has been given up. Half the time the
+     * survivor has missed the last seconds.
+     */
+    String loseMajority() {
+        Tasks.sleep(SPREAD);
+        Target target = outages.target(random);
+        String wiped = target.replicas().get(0);
+        List<String> away = target.replicas().subList(1, 2);
+        List<String> lagging = random.nextBoolean() ? target.replicas().subList(2, 3) : List.of();
+        boolean paused = random.nextBoolean();
+        long since = recorder.now() - SPREAD.toNanos();
+        if (!lagging.isEmpty()) {
+            rig.kill(lagging);
+            Tasks.sleep(random, 3000, 5000);
+        }
+        rig.freeze(away);
+        rig.wipe(wiped);
+        rig.kill(paused ? List.of() : away);
+        long until = recorder.now();
+        rig.start(lagging);
+        rig.start(List.of(wiped));
+        outages.probe(target.sample());
+
+        Set<Long> announced = lostRanges(rig.command("recover"));
+        long start = recorder.now();
+        JsonNode report = acceptLoss(target);
+        recorder.add(new Loss(since, until, start, List.copyOf(lostRanges(report)), setBack(report)));
+        recorder.expect(
+                DURABLE,
+                "recover had announced every range that it brought back",
+                !announced.isEmpty() && announced.containsAll(lostRanges(report)),
+                announced + " before, and then " + report);
+
+        Path folder = rig.cluster.folder(away.getFirst());
+        long kept = Folders.setAside(folder);
+        if (paused) {
+            rig.thaw(away);
+        } else {
+            rig.start(away);
+        }
+        health.allowRebuild(wiped);
+        health.expectRebuild(away.getFirst(), "a server that recover gave up came back as a new one");
+        recorder.expect(DURABLE, "  and kept its old folder", Folders.setAside(folder) > kept, folder.toString());
+        expectNothingLeft();
+        return wiped + " wiped, " + away + (paused ? " paused, " : " killed, ") + lagging + " behind";
+    }
+
+    /** Every disk is copied, one after the other, and all are set back to those copies. */
+    String restoreSnapshots() {
+        Target target = outages.target(random);
+        List<String> servers = new ArrayList<>(rig.servers());
+        Collections.shuffle(servers, random);
+        long since = recorder.now();
+        for (String server : servers) {
+            rig.snapshot(server);
+            Tasks.sleep(random, 100, 6000 / servers.size());
+        }
+        rig.kill(servers);
+        long until = recorder.now();
+
+        servers.forEach(rig::restoreDisk);
+        servers.forEach(health::allowRebuild);
+        rig.start(servers);
+        outages.probe(target.sample());
+        recorder.add(new Loss(since, until, until, null, setBack(acceptLoss(target))));
+        expectNothingLeft();
+        return servers.toString();
+    }
+
+    private JsonNode acceptLoss(Target target) {
+        JsonNode report = rig.command("recover", "--accept-loss");
+        recorder.expect(
+                WHOLE,
+                "recover returned when the cluster served",
+                outages.probes().search(target.place()),
+                "" + report);
+        for (String what : List.of("set_back", "lost")) {
+            recorder.add(new Tally(
+                    DURABLE,
+                    "items that recover listed as " + what.replace('_', ' '),
+                    report.required("items_" + what).required("count").asLong()));
+        }
+        return report;
+    }
+
+    private void expectNothingLeft() {
+        health.await();
+        JsonNode report = rig.command("recover");
+        recorder.expect(
+                DURABLE,
+                "recover found nothing more to do",
+                !report.required("needed").asBoolean(),
+                report.toString());
+    }
+
+    private static List<String> setBack(JsonNode report) {
+        return report.requiredAt("/items_set_back/first")
+                .valueStream()
+                .map(item -> item.required("layer").asString() + "/"
+                        + item.required("id").asString())
+                .toList();
+    }
+
+    private static Set<Long> lostRanges(JsonNode report) {
+        return report.required("ranges")
+                .valueStream()
+                .map(range -> range.required("id").asLong())
+                .collect(toSet());
+    }
+}

@@ -1,0 +1,40 @@
+package dev.meander.check.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A condition on a field, written apart from the system's.
+ *
+ * @param value a {@link Double}, a {@link Boolean} or a text, as fields are
+ */
+public record Where(String field, String operator, Object value) {
+    public static final List<String> OPERATORS = List.of("=", "!=", "<", "<=", ">", ">=");
+
+    public static boolean allHold(List<Where> conditions, Map<String, Object> fields) {
+        return conditions.isEmpty() || conditions.stream().allMatch(where -> where.holds(fields));
+    }
+
+    private boolean holds(Map<String, Object> fields) {
+        Object actual = fields.get(field);
+        if (actual == null || actual.getClass() != value.getClass()) {
+            return actual != null && operator.equals("!=");
+        }
+        int order = switch (actual) {
+            case Double number -> number.compareTo((Double) value);
+            case Boolean flag -> flag.compareTo((Boolean) value);
+            default ->
+                Arrays.compareUnsigned(
+                        actual.toString().getBytes(UTF_8), value.toString().getBytes(UTF_8));
+        };
+        return operator.equals("!=") ? order != 0 : operator.contains(order == 0 ? "=" : order < 0 ? "<" : ">");
+    }
+
+    @Override
+    public String toString() {
+        return field + operator + value;
+    }
+}
