@@ -137,7 +137,9 @@ final class NoteWindow {
         }
         if (used && !reaches) {
             misses++;
-            slackNanos = Math.max(slackNanos, 2 * (now - sentNanos));
+            // The window already covers the time that the request waited at the server, so that needs no slack.
+            long shortNanos = (long) ((now - beganNanos) * DRIFT) - windowNanos;
+            slackNanos = Math.max(slackNanos, Math.min(2 * (now - sentNanos), slackNanos + 2 * shortNanos));
             return Verdict.TOO_SHORT;
         }
         used = true;
