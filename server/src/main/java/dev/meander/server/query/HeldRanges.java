@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The locks of one read, from its start until it is closed, and the ranges that it would have to wait for. */
 final class HeldRanges implements AutoCloseable {
+    /** A renewal takes a round trip or two. One that takes longer may never come, as after a change of leader. */
+    private static final long RENEWAL_NANOS = 100_000_000;
+
     private final SharedLock layout;
     private final Arrival arrival;
     private final long nowNanos;
@@ -73,8 +76,9 @@ final class HeldRanges implements AutoCloseable {
         return metColdRange;
     }
 
+    /** Whether it met a lease that is too old, and should wait for a newer one rather than answer for the rest. */
     boolean metOldLease() {
-        return metOldLease;
+        return metOldLease && (held.isEmpty() || nowNanos - arrival.nanos() < RENEWAL_NANOS);
     }
 
     /** Whether what it holds counts as one instant. {@code laterNanos} must be after the last {@link #hold}. */

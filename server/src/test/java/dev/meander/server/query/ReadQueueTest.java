@@ -50,19 +50,29 @@ class ReadQueueTest {
 
     @Test
     void aBacklogIsBorneAsABurstButNotOnceItStands() {
-        for (int i = 0; i < 4000; i++) {
-            queue.submit(1, read("burst", 100), caller);
-        }
+        submit(4000);
         host.pass();
-        assertThat(host.refusals).isZero();
+        assertThat(host.refusals).as("of a burst of 400 ms").isZero();
         assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
 
-        for (int i = 0; i < 8000; i++) {
-            queue.submit(1, read("standing", 100), caller);
+        submit(800);
+        for (long end = host.now + 600_000_000; host.now < end; ) {
+            int before = events.size();
+            host.deferred.remove().run();
+            submit(events.size() - before);
         }
+        assertThat(host.refusals).as("while 80 ms stand").isZero();
+
+        submit(700);
         host.pass();
-        assertThat(host.refusals).isBetween(2990, 3000);
+        assertThat(host.refusals).as("once 150 ms stand").isBetween(490, 510);
         assertThat(queue.hasRoomForLargeAnswer(host.now)).isFalse();
+    }
+
+    private void submit(int reads) {
+        for (int i = 0; i < reads; i++) {
+            queue.submit(1, read("small", 100), caller);
+        }
     }
 
     @Test
