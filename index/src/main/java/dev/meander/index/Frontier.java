@@ -162,8 +162,13 @@ final class Frontier {
         if (!opened.prefetched) {
             // Siblings that are no farther off than a part of this child's height are likely to be wanted next.
             double height = (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) * METERS_PER_DEGREE;
-            Prefetch.children(
-                    branch, 1L << slot | bounds.below(opened.place, branch.size, bound + (float) height / 3), 0, false);
+            // On a later page, so are all that the bookmark's distance passes through.
+            double reach = Math.max(bound + height / 3, selection.afterMeters);
+            long likely = 1L << slot | bounds.below(opened.place, branch.size, (float) reach);
+            Prefetch.children(branch, likely, 0, false);
+            if (selection.hasFilter()) {
+                Prefetch.attributes(branch, likely);
+            }
             opened.prefetched = true;
         }
         if (selection.rulesOut(branch, slot)) {
