@@ -18,6 +18,9 @@ public final class Filter {
     /** Has no conditions, so every item matches. */
     public static final Filter ALL = new Filter(new byte[0]);
 
+    /** Matches every item that has a field or a deadline. It is one byte, and takes no further condition. */
+    public static final Filter ANY_ATTRIBUTE = new Filter(new byte[] {-1});
+
     private static final Pattern CONDITION = Pattern.compile("([^=!<>]*)(<=|>=|!=|=|<|>)(.*)", Pattern.DOTALL);
 
     /** Leading zeros make a text, such as a postcode. */
@@ -67,7 +70,7 @@ public final class Filter {
 
     /** @throws IllegalArgumentException if it is malformed or too long */
     public static Filter of(ByteString wire) {
-        return wire.isEmpty() ? ALL : checked(wire.toByteArray());
+        return wire.isEmpty() ? ALL : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : checked(wire.toByteArray());
     }
 
     /** A number, true or false if the text reads as one, and otherwise the text. */
@@ -122,7 +125,7 @@ public final class Filter {
                 return false;
             }
         }
-        return true;
+        return from < to || isEmpty();
     }
 
     public boolean allPass(Test test) {

@@ -98,7 +98,7 @@ public final class Node {
         this.reads = queries.serviceOn(loop, replicas.strain::busy);
         this.steps = new StepService(shared, replicas);
         this.writes = new WriteService(shared, replicas, steps);
-        this.locator = new LocateService(replicas, reads.queue());
+        this.locator = new LocateService(replicas, reads.queue(), shared.wallClock());
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         this.cluster = new ClusterService(host);

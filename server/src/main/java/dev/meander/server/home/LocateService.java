@@ -6,6 +6,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
+import dev.meander.server.base.WallClock;
 import dev.meander.server.query.ReadQueue;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
@@ -36,8 +37,10 @@ public final class LocateService {
 
     private final Replicas replicas;
     private final ReadQueue queue;
+    private final WallClock clock;
 
-    public LocateService(Replicas replicas, ReadQueue queue) {
+    public LocateService(Replicas replicas, ReadQueue queue, WallClock clock) {
+        this.clock = clock;
         this.replicas = replicas;
         this.queue = queue;
     }
@@ -87,7 +90,7 @@ public final class LocateService {
         } else {
             list(state, key.cell(), request, home.span().end().cell(), reply);
         }
-        return Message.newBuilder().setLocateReply(reply);
+        return Message.newBuilder().setLocateReply(reply).setTimeMs(clock.latestMillis());
     }
 
     private record Listed(ItemName name, HomeRow row) {}

@@ -1,21 +1,18 @@
 package dev.meander.server.query;
 
 import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
-import static dev.meander.index.Searcher.MAX_LIMIT;
 import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
 
 import dev.meander.geo.Area;
-import dev.meander.geo.Box;
-import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.Vicinity;
 import dev.meander.index.Searcher;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
-import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
@@ -33,7 +30,6 @@ import dev.meander.wire.Ping;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
-import dev.meander.wire.WireBox;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +96,7 @@ public final class QueryService {
     }
 
     private void query(QueryRequest request, Caller reply) {
-        Area area = areaOf(request);
+        Area area = QueryRules.checkedArea(request);
         ReadQueue.Read read = holding(
                 reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
@@ -108,7 +104,7 @@ public final class QueryService {
         } else {
             Key start = request.getSpansCount() > 0
                     ? Wire.span(request.getSpans(0)).start()
-                    : area instanceof Circle circle ? new Key(circle.cell(), 0) : Key.FIRST;
+                    : area instanceof Vicinity near ? new Key(near.circle().cell(), 0) : Key.FIRST;
             queue.submit(rangeFrom(start), read, reply);
         }
     }
@@ -153,27 +149,6 @@ public final class QueryService {
         };
     }
 
-    private static Area areaOf(QueryRequest request) {
-        if (request.getLimit() < 0 || request.getLimit() > (request.hasBox() ? 0 : MAX_LIMIT)) {
-            throw new IllegalArgumentException("a limit needs a circle, and may be at most " + MAX_LIMIT);
-        }
-        if (request.getWindowMicros() < 0 || request.getWindowMicros() > Long.MAX_VALUE / 2000) {
-            throw new IllegalArgumentException("the window is out of range");
-        }
-        for (int i = 0; i < request.getReadUpToCount(); i++) {
-            Place place = request.getReadUpTo(i);
-            if (i == RequestLimits.MAX_PLACES
-                    || !ItemName.isWellFormed(place.getName())
-                    || !Span.GROUND.contains(new Key(place.getCell(), 0))) {
-                throw new IllegalArgumentException("malformed or too many places to read on from");
-            }
-        }
-        WireBox box = request.getBox();
-        return request.hasBox()
-                ? new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast())
-                : new Circle(request.getLat(), request.getLon(), request.getRadiusM());
-    }
-
     private Message.@Nullable Builder search(
             QueryRequest request, Area area, HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait) {
         LeasedGround ground = new LeasedGround(replicas, request, ranges);
@@ -200,7 +175,7 @@ public final class QueryService {
             return queue.refusal("no large answer is begun while others are behind");
         }
         Area searched =
-                area instanceof Circle circle && radius < circle.radiusMeters() ? circle.withRadius(radius) : area;
+                area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
         // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
         boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
         if (request.getWindowMicros() > 0 && !whole) {
@@ -228,7 +203,10 @@ public final class QueryService {
         ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
         reply.setGoodForNanos(ranges.goodForNanos());
         services.counters().count(QUERIES);
-        return Message.newBuilder().setNanos(nowNanos).setQueryReply(reply.setLoad(queue.load()));
+        return Message.newBuilder()
+                .setNanos(nowNanos)
+                .setQueryReply(reply.setLoad(queue.load()))
+                .setTimeMs(services.wallClock().latestMillis());
     }
 
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
@@ -269,6 +247,11 @@ public final class QueryService {
             } else {
                 fetched = Fetched.newBuilder().setFailure(notHere(key)).build();
             }
+            if (request.getWithoutValues() && fetched.hasItem()) {
+                fetched = fetched.toBuilder()
+                        .setItem(fetched.getItem().toBuilder().clearValue())
+                        .build();
+            }
             reply.addResults(fetched);
             bytes += fetched.getSerializedSize();
             if (bytes > MAX_FETCH_BYTES) {
@@ -276,7 +259,9 @@ public final class QueryService {
             }
         }
         services.counters().count(FETCHES);
-        return Message.newBuilder().setFetchReply(reply);
+        return Message.newBuilder()
+                .setFetchReply(reply)
+                .setTimeMs(services.wallClock().latestMillis());
     }
 
     private Failure notHere(Key key) {

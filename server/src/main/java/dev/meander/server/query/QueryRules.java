@@ -1,0 +1,48 @@
+package dev.meander.server.query;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.Vicinity;
+import dev.meander.index.Searcher;
+import dev.meander.protocol.Areas;
+import dev.meander.protocol.Bookmark;
+import dev.meander.protocol.Filter;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.wire.Place;
+import dev.meander.wire.QueryRequest;
+
+/** What a query must look like. */
+final class QueryRules {
+    private QueryRules() {}
+
+    /** @throws IllegalArgumentException naming the rule that it breaks */
+    static Area checkedArea(QueryRequest request) {
+        Area area = Areas.read(request);
+        Filter.of(request.getWhere());
+        if (!request.getAfter().isEmpty()) {
+            Bookmark.of(request.getAfter());
+        }
+        if (!(area instanceof Vicinity)
+                && (request.getLimit() != 0 || !request.getAfter().isEmpty())) {
+            throw new IllegalArgumentException("a limit or a cursor needs a circle");
+        }
+        if (request.getLimit() < 0 || request.getLimit() > Searcher.MAX_LIMIT) {
+            throw new IllegalArgumentException("a limit may be at most " + Searcher.MAX_LIMIT);
+        }
+        if (request.getWindowMicros() < 0 || request.getWindowMicros() > Long.MAX_VALUE / 2000) {
+            throw new IllegalArgumentException("the window is out of range");
+        }
+        for (int i = 0; i < request.getReadUpToCount(); i++) {
+            Place place = request.getReadUpTo(i);
+            if (i == RequestLimits.MAX_PLACES
+                    || !ItemName.isWellFormed(place.getName())
+                    || !Span.GROUND.contains(new Key(place.getCell(), 0))) {
+                throw new IllegalArgumentException("malformed or too many places to read on from");
+            }
+        }
+
+        return area;
+    }
+}
