@@ -1,7 +1,10 @@
 package dev.meander.client;
 
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +18,16 @@ public final class Answer {
     private final List<Chunk> chunks;
     private final List<Row> rows;
     private final int size;
+
+    /** By the cluster's clock. */
+    private final long readMillis;
+
     private volatile @Nullable List<Row> order;
 
     /** Holds the items of both lists; {@code rows} only if the search is sorted. */
-    Answer(Search search, Trace.Snapshot trace, List<Chunk> chunks, List<Row> rows) {
+    Answer(Search search, long readMillis, Trace.Snapshot trace, List<Chunk> chunks, List<Row> rows) {
         this.search = search;
+        this.readMillis = readMillis;
         this.trace = trace;
         this.chunks = chunks;
         this.rows = rows;
@@ -32,7 +40,7 @@ public final class Answer {
 
     /** Reads the items without making an object for each. */
     public Cursor cursor() {
-        return new Cursor(chunks, search.sorted ? order() : null, search.centre);
+        return new Cursor(chunks, search.sorted ? order() : null, search.centre, readMillis);
     }
 
     /** Decodes every item. */
@@ -43,6 +51,15 @@ public final class Answer {
     /** Decodes every item. */
     public List<Item> items() {
         return decode(Cursor::item);
+    }
+
+    /** For {@link Search#after}. Present if the search had a limit and reached it, though the next page may be empty. */
+    public Optional<String> next() {
+        if (search.limit == 0 || size < search.limit) {
+            return Optional.empty();
+        }
+        byte[] last = Collections.max(rows, Row.CUTTING).bookmark().toWire().toByteArray();
+        return Optional.of(Base64.getUrlEncoder().withoutPadding().encodeToString(last));
     }
 
     /** How many servers the search has contacted, hedges and retries included. */

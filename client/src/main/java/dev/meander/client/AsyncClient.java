@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import dev.meander.geo.Geo;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -61,7 +63,7 @@ public final class AsyncClient implements AutoCloseable {
         return new AsyncClient(one, new ClientLoops(1, number -> new ClientLoop(loop, network, onLoop, one, usage)));
     }
 
-    /** Inserts or moves an item. */
+    /** Inserts an item, or replaces all of it. */
     public CompletableFuture<Outcome> put(String layer, String id, double lat, double lon, byte[] value) {
         return checked(() -> write(Write.put(layer, id, lat, lon, value)));
     }
@@ -95,9 +97,18 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     public CompletableFuture<Optional<Item>> get(String layer, String id) {
+        return get(layer, id, true);
+    }
+
+    /** Its value is empty, and is not fetched. */
+    public CompletableFuture<Optional<Item>> getWithoutValue(String layer, String id) {
+        return get(layer, id, false);
+    }
+
+    private CompletableFuture<Optional<Item>> get(String layer, String id, boolean withValue) {
         return checked(() -> {
             ItemName name = Checks.name(layer, id);
-            return call((scope, done) -> new Get(scope, name, done).resume());
+            return call((scope, done) -> new Get(scope, name, withValue, done).resume());
         });
     }
 
@@ -119,7 +130,32 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> count(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) -> new LayerCount(scope, layer, done::accept).start());
+            return call((scope, done) ->
+                    new LayerCount(scope, layer, counts -> done.accept(counts.getOrDefault(layer, 0L))).start());
+        });
+    }
+
+    /** Whether any item of these layers (none means all) has fields or expires. It needs all ground, and reads little of it. */
+    public CompletableFuture<Boolean> anyHasFields(Collection<String> layers) {
+        return checked(() -> count(Search.circle(0, 0, Geo.MAX_DISTANCE_METERS)
+                        .layers(layers)
+                        .withAnyAttribute()
+                        .nearest(1)))
+                .thenApply(count -> count > 0);
+    }
+
+    /** Each layer that has items, and how many, as {@link #count(String)} gives it. */
+    public CompletableFuture<SortedMap<String, Long>> layers() {
+        return call((scope, done) -> new LayerCount(scope, null, done).start());
+    }
+
+    /**
+     * Deletes every item of a layer, however long that takes, and gives how many there were. Not atomic: an item that is put meanwhile may stay. If it fails, some may be gone; call it again.
+     */
+    public CompletableFuture<Long> dropLayer(String layer) {
+        return checked(() -> {
+            Checks.layer(layer);
+            return call((scope, done) -> new LayerDrop(scope, layer, this::batch, done::accept).start());
         });
     }
 

@@ -86,8 +86,9 @@ final class Chase extends Fetch {
         long version = want.place.getVersion();
         if (fetched.hasItem() && fetched.getItem().getVersion() >= version) {
             WireItem item = fetched.getItem();
-            if (results.area().contains(item.getLat(), item.getLon())) {
-                caught.add(Chunk.of(want.name, item, search.values));
+            if (results.area().contains(item.getLat(), item.getLon())
+                    && search.criteria.where().matches(item.getAttributes())) {
+                caught.add(Chunk.of(want.name, item, search.values, search.attributes));
             }
             return true;
         }
@@ -105,6 +106,11 @@ final class Chase extends Fetch {
         keptNanos = Math.min(
                 keptNanos, route == null ? 0 : USABLE_RETENTION * route.range().getRetentionMs() * 1e6);
         return true;
+    }
+
+    @Override
+    boolean wantsValues() {
+        return search.values;
     }
 
     @Override

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Geo;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.TooLargeException;
+import java.util.function.Supplier;
 
 /** Refuses bad input before anything is sent. */
 final class Checks {
@@ -37,7 +39,18 @@ final class Checks {
     }
 
     static MeanderException invalid(IllegalArgumentException refusal) {
-        return invalid(String.valueOf(refusal.getMessage()));
+        return new MeanderException(
+                refusal instanceof TooLargeException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID,
+                String.valueOf(refusal.getMessage()));
+    }
+
+    /** Turns the refusal of whatever makes this into the client's own. */
+    static <T> T valid(Supplier<T> make) {
+        try {
+            return make.get();
+        } catch (IllegalArgumentException e) {
+            throw invalid(e);
+        }
     }
 
     private static byte[] text(String what, String text, int limit) {

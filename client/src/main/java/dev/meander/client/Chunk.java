@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One or more consecutive rows of a pack, in the array that they arrived in; see {@link Packs}. */
 final class Chunk {
     /** The memory of one, beyond its pack. */
-    static final int BYTES = 88;
+    static final int BYTES = 104;
 
     final String layer;
     final byte[] bytes;
@@ -35,6 +35,13 @@ final class Chunk {
 
     private final int tailsEnd;
     private final int valuesEnd;
+    // Of the whole pack: where its attributes' ends and the attributes start, both negative if it has none.
+    private final int endsAt;
+    private final int attributesAt;
+
+    /** How many rows of the pack come before this chunk's. */
+    private final int skipped;
+
     private final int packingAt;
     private final int prefixBytes;
     private final int headerBytes;
@@ -56,6 +63,9 @@ final class Chunk {
         lengthsAt = valueBytes == 0 ? -1 : tailsEnd;
         valuesAt = valueBytes == 0 ? tailsEnd : tailsEnd + Packs.LENGTH_BYTES * count;
         valuesEnd = valuesAt + valueBytes;
+        endsAt = Packs.hasAttributes(bytes, pack) ? valuesEnd : -1;
+        attributesAt = endsAt < 0 ? -1 : endsAt + Packs.END_BYTES * count;
+        skipped = 0;
     }
 
     /** Some rows of another chunk. */
@@ -64,6 +74,9 @@ final class Chunk {
         bytes = all.bytes;
         count = to - from;
         packingAt = all.packingAt;
+        endsAt = all.endsAt;
+        attributesAt = all.attributesAt;
+        skipped = all.skipped + from;
         prefixBytes = all.prefixBytes;
         headerBytes = all.headerBytes;
         idLengths = all.idLengths;
@@ -82,17 +95,22 @@ final class Chunk {
         for (int at = backing.at; at < backing.at + packs.size(); ) {
             Chunk chunk = new Chunk(layer.getLayer(), bytes, at);
             into.add(chunk);
-            at = chunk.valuesEnd;
+            at = chunk.endsAt < 0 ? chunk.valuesEnd : chunk.attributesAt(chunk.count);
         }
     }
 
-    static Chunk of(ItemName name, WireItem item, boolean withValue) {
-        return new Chunk(name.layer(), Packer.pack(List.of(stored(name, item, withValue))), 0);
+    static Chunk of(ItemName name, WireItem item, boolean withValue, boolean withAttributes) {
+        return new Chunk(name.layer(), Packer.pack(List.of(stored(name, item, withValue, withAttributes))), 0);
     }
 
-    static byte[] stored(ItemName name, WireItem item, boolean withValue) {
+    static byte[] stored(ItemName name, WireItem item, boolean withValue, boolean withAttributes) {
         return Rows.of(
-                name, item.getLat(), item.getLon(), item.getVersion(), withValue ? item.getValue() : ByteString.EMPTY);
+                name,
+                item.getLat(),
+                item.getLon(),
+                item.getVersion(),
+                withValue ? item.getValue() : ByteString.EMPTY,
+                withAttributes ? item.getAttributes() : ByteString.EMPTY);
     }
 
     static int count(List<Chunk> chunks) {
@@ -125,6 +143,11 @@ final class Chunk {
 
     int valueBytes(int row) {
         return lengthsAt < 0 ? 0 : Packs.length(bytes, lengthsAt + Packs.LENGTH_BYTES * row);
+    }
+
+    /** Where the row's attributes start in {@link #bytes}. They end where those of the next row start. */
+    int attributesAt(int row) {
+        return endsAt < 0 ? 0 : attributesAt + Packs.attributeOffset(bytes, endsAt, skipped + row);
     }
 
     byte[] id(int row, int tailAt) {

@@ -79,7 +79,7 @@ final class ClientLoop {
     void submit(List<Write> writes, PendingWrite.Caller caller, Consumer<MeanderException> onRefusal) {
         long bytes = 0;
         for (Write write : writes) {
-            bytes += write.value.length;
+            bytes += write.bytes();
         }
         run(writeIntake, writes.size(), bytes, onRefusal, deadline -> {
             if (!writer.submit(writes, caller, deadline)) {

@@ -3,12 +3,15 @@ package dev.meander.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Circle;
+import dev.meander.protocol.Attributes;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks an answer. Starts before the first item. Only {@link #id}, {@link #value} and {@link #item} allocate for each
+ * Walks an answer. Starts before the first item. Only {@link #id}, {@link #value}, {@link #fields} and {@link #item} allocate for each
  * item.
  */
 public final class Cursor {
@@ -17,6 +20,7 @@ public final class Cursor {
     private final @Nullable List<Row> order;
 
     private final Circle centre;
+    private final long readMillis;
     private int nextIndex;
     private int leftInChunk;
     private @Nullable Chunk chunk;
@@ -24,7 +28,8 @@ public final class Cursor {
     private int tailAt;
     private int valueAt;
 
-    Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre) {
+    Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre, long readMillis) {
+        this.readMillis = readMillis;
         this.chunks = chunks;
         this.order = order;
         this.centre = centre;
@@ -99,6 +104,11 @@ public final class Cursor {
         return chunk().valueBytes(row);
     }
 
+    /** What its fields take in memory. */
+    public int fieldBytes() {
+        return chunk().attributesAt(row + 1) - chunk().attributesAt(row);
+    }
+
     public String id() {
         return new String(chunk().id(row, tailAt), UTF_8);
     }
@@ -107,8 +117,18 @@ public final class Cursor {
         return Arrays.copyOfRange(chunk().bytes, valueAt, valueAt + valueLength());
     }
 
+    /** As in {@link Item}. */
+    public Map<String, Object> fields() {
+        return Attributes.fields(chunk().bytes, chunk().attributesAt(row), chunk().attributesAt(row + 1));
+    }
+
+    /** As in {@link Item}. */
+    public @Nullable Duration timeLeft() {
+        return Item.timeLeft(chunk().bytes, chunk().attributesAt(row), chunk().attributesAt(row + 1), readMillis);
+    }
+
     public Item item() {
-        return new Item(layer(), id(), lat(), lon(), value(), version());
+        return new Item(layer(), id(), lat(), lon(), value(), version(), fields(), timeLeft());
     }
 
     private Chunk chunk() {

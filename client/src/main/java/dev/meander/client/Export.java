@@ -58,7 +58,7 @@ final class Export {
         while (!scope.hasEnded() && !moved.isEmpty() && gets < MAX_GETS && pages.room() > 0) {
             gets++;
             scope.renew();
-            new Get(scope, moved.remove(), item -> {
+            new Get(scope, moved.remove(), true, item -> {
                         gets--;
                         item.ifPresent(found -> pages.add(List.of(found)));
                         advance();
@@ -84,13 +84,10 @@ final class Export {
     }
 
     private void located(LocateReply reply) {
-        Key next = Wire.key(reply.getNext());
-        if (next.isBefore(from)
-                || (next.equals(from)
-                        && (reply.getAfter().isEmpty() || reply.getAfter().equals(after)))) {
-            scope.fail(MeanderException.onLoop(ErrorCode.UNAVAILABLE, "a home's page does not say where it ends"));
+        if (!Locate.leadsOn(scope, from, after, reply)) {
             return;
         }
+        Key next = Wire.key(reply.getNext());
         from = next;
         after = reply.getAfter();
         scope.renew();
@@ -99,7 +96,7 @@ final class Export {
         for (WireItem item : reply.getArrivingList()) {
             ItemName name = ItemName.of(item.getName());
             if (isWanted(name) && arriving.add(name)) {
-                items.add(Get.item(name, item));
+                items.add(Get.item(scope, name, item));
             }
         }
         Fetch fetch = new PageFetch();
@@ -132,7 +129,7 @@ final class Export {
         @Override
         boolean settle(Want want, Fetched fetched) {
             if (Get.isThere(want, fetched)) {
-                items.add(Get.item(want.name, fetched.getItem()));
+                items.add(Get.item(scope, want.name, fetched.getItem()));
             } else {
                 moved.add(want.name);
             }

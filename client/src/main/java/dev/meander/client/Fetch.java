@@ -59,6 +59,10 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
         progressed(bulk);
     }
 
+    boolean wantsValues() {
+        return true;
+    }
+
     /** Called once a reply's results have all been offered. */
     void replyDone() {}
 
@@ -112,7 +116,7 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
     }
 
     private void send(Share<Batch> share) {
-        FetchRequest.Builder request = FetchRequest.newBuilder();
+        FetchRequest.Builder request = FetchRequest.newBuilder().setWithoutValues(!wantsValues());
         List<Batch> sent = new ArrayList<>();
         for (Batch batch : share.work()) {
             int room = MAX_PLACES - request.getPlacesCount();

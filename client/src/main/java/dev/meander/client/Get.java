@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
@@ -13,22 +14,27 @@ import org.jspecify.annotations.Nullable;
 final class Get extends Operation {
     private final ItemName name;
     private final Consumer<Optional<Item>> onItem;
+    private final boolean values;
     private boolean missedOnce;
 
-    Get(Scope scope, ItemName name, Consumer<Optional<Item>> onItem) {
+    Get(Scope scope, ItemName name, boolean values, Consumer<Optional<Item>> onItem) {
         super(scope);
         this.name = name;
+        this.values = values;
         this.onItem = onItem;
     }
 
-    static Item item(ItemName name, WireItem item) {
+    static Item item(Scope scope, ItemName name, WireItem item) {
+        byte[] attributes = item.getAttributes().toByteArray();
         return new Item(
                 name.layer(),
                 name.id(),
                 item.getLat(),
                 item.getLon(),
                 item.getValue().toByteArray(),
-                item.getVersion());
+                item.getVersion(),
+                Attributes.fields(attributes, 0, attributes.length),
+                Item.timeLeft(attributes, 0, attributes.length, scope.cluster.peers.timeMillis()));
     }
 
     /** Whether the key still holds what its home spoke of, or something newer. */
@@ -49,7 +55,10 @@ final class Get extends Operation {
 
     private void located(LocateReply reply) {
         if (reply.getArrivingCount() > 0) {
-            onItem.accept(Optional.of(item(name, reply.getArriving(0))));
+            fetched(
+                    values
+                            ? reply.getArriving(0)
+                            : reply.getArriving(0).toBuilder().clearValue().build());
         } else if (reply.getPlacesCount() == 0) {
             onItem.accept(Optional.empty());
         } else {
@@ -60,6 +69,11 @@ final class Get extends Operation {
                 boolean settle(Want want, Fetched fetched) {
                     found = isThere(want, fetched) ? fetched.getItem() : null;
                     return true;
+                }
+
+                @Override
+                boolean wantsValues() {
+                    return values;
                 }
 
                 @Override
@@ -79,7 +93,7 @@ final class Get extends Operation {
 
     private void fetched(@Nullable WireItem found) {
         if (found != null) {
-            onItem.accept(Optional.of(item(name, found)));
+            onItem.accept(Optional.of(item(scope, name, found)));
         } else if (missedOnce) {
             wakeBy(backOff());
         } else {

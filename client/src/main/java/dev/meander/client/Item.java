@@ -2,14 +2,40 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.protocol.Attributes;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A stored item. Its version rises with every change. Values are compared by content. */
+/**
+ * A stored item. Its version rises with every change. Values are compared by content, and the time left is not compared.
+ *
+ * @param fields each a {@link Double}, {@link Boolean} or {@link String}, in the order of their names
+ * @param timeLeft until it expires, as of when it was read and at least a millisecond; null if it never does
+ */
 @SuppressWarnings("ArrayRecordComponent")
-public record Item(String layer, String id, double lat, double lon, byte[] value, long version) {
+public record Item(
+        String layer,
+        String id,
+        double lat,
+        double lon,
+        byte[] value,
+        long version,
+        Map<String, Object> fields,
+        @Nullable Duration timeLeft) {
     public static final String DEFAULT_LAYER = "default";
+
+    public Item(String layer, String id, double lat, double lon, byte[] value, long version) {
+        this(layer, id, lat, lon, value, version, Map.of(), null);
+    }
+
+    /** For an item with these attributes, read at this time by the cluster's clock. */
+    static @Nullable Duration timeLeft(byte[] attributes, int from, int to, long nowMillis) {
+        long deadline = Attributes.deadline(attributes, from, to);
+        return deadline == 0 ? null : Duration.ofMillis(Math.max(1, deadline - nowMillis));
+    }
 
     /** The value, read as UTF-8. */
     public String text() {
@@ -24,7 +50,8 @@ public record Item(String layer, String id, double lat, double lon, byte[] value
                 && id.equals(item.id)
                 && Double.compare(lat, item.lat) == 0
                 && Double.compare(lon, item.lon) == 0
-                && Arrays.equals(value, item.value);
+                && Arrays.equals(value, item.value)
+                && fields.equals(item.fields);
     }
 
     @Override
@@ -34,6 +61,7 @@ public record Item(String layer, String id, double lat, double lon, byte[] value
 
     @Override
     public String toString() {
-        return layer + "/" + id + " at " + lat + "," + lon + " (version " + version + ", " + value.length + " bytes)";
+        return layer + "/" + id + " at " + lat + "," + lon + " (version " + version + ", " + value.length + " bytes)"
+                + (fields.isEmpty() ? "" : " " + fields);
     }
 }

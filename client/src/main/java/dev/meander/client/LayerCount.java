@@ -2,47 +2,56 @@ package dev.meander.client;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
 import java.util.ArrayDeque;
-import java.util.function.LongConsumer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up the homes' counts of one layer. A name has one home however its item moves, and homes never merge, so every
+ * Adds up the homes' counts of one layer, or of each. A name has one home however its item moves, and homes never merge, so every
  * border in the map, however old, is still where some home starts.
  */
 final class LayerCount {
     private static final int MAX_ASKS = 64;
 
     private final Scope scope;
-    private final String layer;
-    private final LongConsumer onCount;
+    private final @Nullable String layer;
+    private final Consumer<SortedMap<String, Long>> onCounts;
     private final ArrayDeque<Span> uncounted = new ArrayDeque<>();
     private int asks;
-    private long count;
+    private final SortedMap<String, Long> counts = new TreeMap<>();
 
-    LayerCount(Scope scope, String layer, LongConsumer onCount) {
+    /** Without a layer it counts all. Layers without items are left out. */
+    LayerCount(Scope scope, @Nullable String layer, Consumer<SortedMap<String, Long>> onCounts) {
         this.scope = scope;
         this.layer = layer;
-        this.onCount = onCount;
+        this.onCounts = onCounts;
+    }
+
+    /** The homes' keys, cut at every border that the map knows. */
+    static List<Span> homes(ClusterMap map) {
+        List<Span> spans = new ArrayList<>();
+        Key from = Span.HOMES.start();
+        for (Route route : map.routes(Span.HOMES)) {
+            spans.add(new Span(from, route.span().start()));
+            from = route.span().start();
+        }
+        spans.add(new Span(from, Span.HOMES.end()));
+        spans.removeIf(Span::isEmpty);
+        return spans;
     }
 
     void start() {
-        Key from = Span.HOMES.start();
-        for (Route route : scope.cluster.map.routes(Span.HOMES)) {
-            leave(from, route.span().start());
-            from = route.span().start();
-        }
-        leave(from, Span.HOMES.end());
+        uncounted.addAll(homes(scope.cluster.map));
         advance();
-    }
-
-    private void leave(Key from, Key to) {
-        if (from.isBefore(to)) {
-            uncounted.add(new Span(from, to));
-        }
     }
 
     private void advance() {
@@ -50,7 +59,8 @@ final class LayerCount {
             Span span = uncounted.remove();
             LocateRequest request = LocateRequest.newBuilder()
                     .setFrom(Wire.of(span.start()))
-                    .setCountLayer(layer)
+                    .setCountLayer(layer == null ? "" : layer)
+                    .setCountLayers(layer == null)
                     .build();
             asks++;
             new Locate(scope, span.start(), request, reply -> counted(span, reply)).resume();
@@ -65,10 +75,15 @@ final class LayerCount {
         }
         asks--;
         scope.progressed(false);
-        count += reply.getCount();
-        leave(next, span.end());
+        reply.getLayersList().forEach(total -> counts.merge(total.getLayer(), total.getCount(), Long::sum));
+        if (layer != null) {
+            counts.merge(layer, reply.getCount(), Long::sum);
+        }
+        if (next.isBefore(span.end())) {
+            uncounted.add(new Span(next, span.end()));
+        }
         if (asks == 0 && uncounted.isEmpty()) {
-            onCount.accept(count);
+            onCounts.accept(counts);
         } else {
             advance();
         }

@@ -1,10 +1,12 @@
 package dev.meander.client;
 
+import com.google.protobuf.ByteString;
 import dev.meander.client.routing.LeaderSearch;
 import dev.meander.client.routing.Peer;
 import dev.meander.client.routing.Peers;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
@@ -29,6 +31,18 @@ final class Locate extends Operation {
         this.request = request;
         this.onReply = onReply;
         this.search = new LeaderSearch(cluster.peers);
+    }
+
+    /** Whether a page of names ends past where it began. If not, fails the call. */
+    static boolean leadsOn(Scope scope, Key from, ByteString after, LocateReply page) {
+        Key next = Wire.key(page.getNext());
+        if (next.isBefore(from)
+                || (next.equals(from)
+                        && (page.getAfter().isEmpty() || page.getAfter().equals(after)))) {
+            scope.fail(MeanderException.onLoop(ErrorCode.UNAVAILABLE, "a home's page does not say where it ends"));
+            return false;
+        }
+        return true;
     }
 
     @Override

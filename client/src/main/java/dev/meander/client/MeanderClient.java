@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -86,7 +87,7 @@ public final class MeanderClient implements AutoCloseable {
         long bytes = 0;
         for (Write write : writes) {
             slice.add(write);
-            bytes += write.value.length;
+            bytes += write.bytes();
             if (slice.size() == sliceWrites || bytes >= SLICE_BYTES) {
                 inFlight.add(send(slice));
                 slice = new ArrayList<>();
@@ -105,6 +106,10 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.get(layer, id));
     }
 
+    public Optional<Item> getWithoutValue(String layer, String id) {
+        return await(() -> async.getWithoutValue(layer, id));
+    }
+
     public Answer search(Search search) {
         return await(() -> async.search(search));
     }
@@ -120,6 +125,18 @@ public final class MeanderClient implements AutoCloseable {
 
     public long count(String layer) {
         return await(() -> async.count(layer));
+    }
+
+    public boolean anyHasFields(Collection<String> layers) {
+        return await(() -> async.anyHasFields(layers));
+    }
+
+    public SortedMap<String, Long> layers() {
+        return await(async::layers);
+    }
+
+    public long dropLayer(String layer) {
+        return await(() -> async.dropLayer(layer));
     }
 
     /** Hands over each page on the calling thread. The export is whole only if this returns normally. */

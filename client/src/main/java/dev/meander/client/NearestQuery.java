@@ -3,7 +3,9 @@ package dev.meander.client;
 import dev.meander.client.OpenGround.Division;
 import dev.meander.client.OpenGround.Piece;
 import dev.meander.client.routing.Peer;
+import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
+import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -12,6 +14,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 
 /** The nearest N: starts at the centre, and asks further servers only while the shrunken circle meets their ground. */
 final class NearestQuery extends Query {
@@ -24,20 +27,32 @@ final class NearestQuery extends Query {
 
     private final NearestRows nearest;
     private final Runnable onTooBig;
+
+    /** Takes how far a server had come when it gave up. */
+    private final DoubleConsumer onTooSparse;
     /** Until N are found, only ground this near is asked for: the circle itself may hold the whole cluster. */
     private double reachMeters;
 
-    private boolean merged;
+    private boolean leftCentre;
 
-    NearestQuery(Scope scope, Trace trace, Search search, NearestRows nearest, Runnable onEnd, Runnable onTooBig) {
+    NearestQuery(
+            Scope scope,
+            Trace trace,
+            Search search,
+            NearestRows nearest,
+            Runnable onEnd,
+            Runnable onTooBig,
+            DoubleConsumer onTooSparse) {
+
         super(scope, trace, search, nearest, onEnd);
         this.nearest = nearest;
         this.onTooBig = onTooBig;
+        this.onTooSparse = onTooSparse;
     }
 
     @Override
     void askForOpenGround() {
-        if (!merged) {
+        if (!leftCentre) {
             if (asks.stream().allMatch(ask -> ask.overdue)) {
                 askAtCentre();
             }
@@ -58,23 +73,29 @@ final class NearestQuery extends Query {
         }
         double cells = route.span().end().cell() - route.span().start().cell();
         reachMeters = Math.max(1, FIRST_REACH * Math.sqrt(cells * LEAF_SQUARE_METERS));
-        List<Span> near =
-                circle.withRadius(Math.min(reachMeters, circle.radiusMeters())).covering();
+        Span centre = new Span(new Key(cell, 0), new Key(cell + 1, 0)).intersect(route.span());
+        if (nearest.area() instanceof ClippedCircle clipped && !clipped.meets(centre)) {
+            leftCentre = true;
+            askWithinReach();
+            return;
+        }
+        List<Span> near = nearest.area()
+                .withRadius(Math.min(reachMeters, circle.radiusMeters()))
+                .covering();
         List<Piece> around = ground.divide(near, cluster.map, span -> true, 16).pieces();
         Peer peer = cluster.replicas.best(route, around, this::isUsable, trace.servers());
         if (peer == null) {
             stranded(route);
         } else {
-            Span centre = new Span(new Key(cell, 0), new Key(cell + 1, 0)).intersect(route.span());
             send(peer, List.of(new Piece(route, List.of(centre))), false, true);
         }
     }
 
     /** Asks without spans: a server stops at its own Nth item, however much ground it holds. */
     private void askWithinReach() {
-        Circle circle = nearest.area();
+        Circle circle = nearest.area().circle();
         for (; ; reachMeters *= REACH_GROWTH) {
-            Circle reach = circle.withRadius(Math.min(reachMeters, circle.radiusMeters()));
+            Area reach = nearest.area().withRadius(Math.min(reachMeters, circle.radiusMeters()));
             if (!within(ground.spans(), reach).isEmpty()) {
                 long timely = asks.stream().filter(ask -> !ask.overdue).count();
                 Division division = divide(within(unclaimed(), reach), MAX_PIECES);
@@ -97,7 +118,7 @@ final class NearestQuery extends Query {
         }
     }
 
-    private static List<Span> within(List<Span> spans, Circle reach) {
+    private static List<Span> within(List<Span> spans, Area reach) {
         List<Span> near = new ArrayList<>();
         for (Span covered : reach.covering()) {
             for (Span span : spans) {
@@ -116,7 +137,11 @@ final class NearestQuery extends Query {
 
     @Override
     void received(Ask ask, Message message) {
-        if (search.values && message.getQueryReply().getPageFull()) {
+        if (message.getQueryReply().hasGaveUpAtM()) {
+            end();
+            onTooSparse.accept(message.getQueryReply().getGaveUpAtM());
+        } else if ((search.values || search.attributes)
+                && message.getQueryReply().getPageFull()) {
             end();
             onTooBig.run();
         } else {
@@ -133,7 +158,7 @@ final class NearestQuery extends Query {
             nearest.clear();
             return false;
         }
-        merged = true;
+        leftCentre = true;
         if (whole) {
             for (Span span : nearest.area().covering()) {
                 cluster.map.routes(span).forEach(trace::visited);

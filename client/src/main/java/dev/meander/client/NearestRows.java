@@ -1,7 +1,8 @@
 package dev.meander.client;
 
-import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
+import dev.meander.geo.Vicinity;
+import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import java.util.ArrayList;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the nearest N names, each by its nearest copy, and shrinks the circle to the last of them. */
 final class NearestRows implements Results {
     private final int limit;
-    private final Circle widest;
-    private Circle circle;
+    private final @Nullable Bookmark after;
+    private final Vicinity widest;
+    private Vicinity area;
     private Key end = Key.FIRST_HOME;
     private List<Row> rows;
     /** Rows added since the last cut. */
@@ -24,9 +26,10 @@ final class NearestRows implements Results {
     private boolean full;
     private @Nullable Set<ItemName> names;
 
-    NearestRows(Circle circle, int limit) {
-        this.widest = circle;
-        this.circle = circle;
+    NearestRows(Search search, int limit) {
+        this.after = search.criteria.after();
+        this.widest = search.vicinity();
+        this.area = widest;
         this.limit = limit;
         this.rows = new ArrayList<>(Math.min(limit, 1024));
     }
@@ -35,10 +38,18 @@ final class NearestRows implements Results {
     public void add(List<Chunk> chunks, boolean mayRepeat, boolean alone) {
         this.mayRepeat |= mayRepeat || !rows.isEmpty();
         names = null;
+        int before = rows.size();
         for (Chunk chunk : chunks) {
-            Row.addAll(chunk, circle, rows);
-            uncut += chunk.count;
+            Row.addAll(chunk, area.circle(), rows);
         }
+        if (after != null) {
+            // Only a server's own nearest N are sure to come after it.
+            double meters = after.distanceMeters(area.circle());
+            rows.subList(before, rows.size())
+                    .removeIf(row -> row.distanceMeters < meters
+                            || (row.distanceMeters == meters && !after.precedesTied(row.key(), row.name())));
+        }
+        uncut += rows.size() - before;
         // A great limit is filled from many pages, and sorting after each would cost their square.
         if (rows.size() >= limit && (limit <= Searches.MAX_SERVER_LIMIT || uncut >= limit / 4)) {
             cut();
@@ -57,8 +68,8 @@ final class NearestRows implements Results {
     }
 
     @Override
-    public Circle area() {
-        return circle;
+    public Vicinity area() {
+        return area;
     }
 
     @Override
@@ -78,7 +89,7 @@ final class NearestRows implements Results {
 
     void clear() {
         rows.clear();
-        circle = widest;
+        area = widest;
         end = Key.FIRST_HOME;
         full = false;
         uncut = 0;
@@ -118,7 +129,7 @@ final class NearestRows implements Results {
         for (Row row : rows) {
             farthest = Math.max(farthest, row.distanceMeters);
         }
-        circle = circle.withRadius(farthest);
+        area = area.withRadius(farthest);
         if (farthest == 0) {
             // Nothing can be nearer, so of the rest of a pile only earlier keys matter.
             Key last = Key.FIRST;

@@ -7,6 +7,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.RequestLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A write from when it is submitted until it has an outcome. */
@@ -71,7 +72,7 @@ final class PendingWrite {
         this.caller = caller;
         this.index = index;
         this.homeCell = write.name.homeKey().cell();
-        this.bytes = OVERHEAD_BYTES + write.name.bytes().length + write.value.length;
+        this.bytes = OVERHEAD_BYTES + write.name.bytes().length + write.bytes();
         this.deadlineNanos = deadlineNanos;
     }
 
@@ -83,9 +84,12 @@ final class PendingWrite {
         return new Key(homeCell, 0);
     }
 
-    /** Two plain puts in a row need only the second to be sent. */
+    /** Of two writes in a row that always succeed and set the same parts, only the second need be sent. */
     boolean supersedes(PendingWrite earlier) {
-        return isPlainPut() && earlier.isPlainPut() && earlier.superseded.size() < RequestLimits.MAX_FOLDED;
+        return isPlainPut()
+                && earlier.isPlainPut()
+                && Objects.equals(write.extras.patch(), earlier.write.extras.patch())
+                && earlier.superseded.size() < RequestLimits.MAX_FOLDED;
     }
 
     void absorb(PendingWrite earlier) {
@@ -96,7 +100,8 @@ final class PendingWrite {
     }
 
     dev.meander.wire.Write toWire() {
-        return dev.meander.wire.Write.newBuilder()
+        Write.Extras extras = write.extras;
+        dev.meander.wire.Write.Builder wire = dev.meander.wire.Write.newBuilder()
                 .setName(write.name.toWire())
                 .setDelete(write.delete)
                 .setLat(write.lat)
@@ -108,7 +113,11 @@ final class PendingWrite {
                 .setIfAbsent(write.condition == Write.Condition.ABSENT)
                 .setIfPresent(write.condition == Write.Condition.PRESENT)
                 .setIfVersion(write.version)
-                .build();
+                .setAttributes(extras.attributes())
+                .setWhere(extras.where().toWire())
+                .setTtlMs(extras.ttlMillis())
+                .setBackground(extras.background());
+        return (extras.patch() == null ? wire : wire.setPatch(extras.patch())).build();
     }
 
     /** Superseded puts get the versions that the home has left free below the stored one. */
@@ -123,6 +132,11 @@ final class PendingWrite {
     }
 
     private boolean isPlainPut() {
-        return !write.delete && write.condition == Write.Condition.NONE;
+        Write.Extras extras = write.extras;
+        return !write.delete
+                && write.condition == Write.Condition.NONE
+                && extras.where().isEmpty()
+                && (extras.patch() == null
+                        || (extras.patch().getOrInsert() && extras.attributes().isEmpty() && extras.ttlMillis() == 0));
     }
 }

@@ -7,8 +7,6 @@ import dev.meander.client.routing.Peer;
 import dev.meander.client.routing.Replicas.Plan;
 import dev.meander.client.routing.Replicas.Share;
 import dev.meander.geo.Area;
-import dev.meander.geo.Box;
-import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -18,7 +16,6 @@ import dev.meander.wire.LayerRows;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
-import dev.meander.wire.WireBox;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,19 +200,7 @@ class Query extends GroundRead<Piece> {
     }
 
     QueryRequest.Builder request() {
-        QueryRequest.Builder request = QueryRequest.newBuilder()
-                .addAllLayers(search.layers)
-                .setWithoutValues(!search.values)
-                .setPageBytes(options.pageBytes());
-        if (results.area() instanceof Box box) {
-            return request.setBox(WireBox.newBuilder()
-                    .setSouth(box.south())
-                    .setWest(box.west())
-                    .setNorth(box.north())
-                    .setEast(box.east()));
-        }
-        Circle circle = (Circle) results.area();
-        return request.setLat(circle.lat()).setLon(circle.lon()).setRadiusM(circle.radiusMeters());
+        return search.request(results.area()).setPageBytes(options.pageBytes());
     }
 
     @Override

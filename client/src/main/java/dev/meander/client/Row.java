@@ -3,6 +3,7 @@ package dev.meander.client;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -72,6 +73,10 @@ final class Row {
             }
         }
         return Arrays.asList(sorted);
+    }
+
+    Bookmark bookmark() {
+        return new Bookmark(chunk.lat(row), chunk.lon(row), name());
     }
 
     ItemName name() {

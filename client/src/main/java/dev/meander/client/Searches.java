@@ -4,6 +4,7 @@ import dev.meander.geo.Geo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 
 /** Turns each kind of search into queries, and their rows into what the caller asked for. */
@@ -19,7 +20,8 @@ final class Searches {
                     scope,
                     trace,
                     search,
-                    rows -> onAnswer.accept(new Answer(search, trace.snapshot(), List.of(), rows)));
+                    rows -> onAnswer.accept(
+                            new Answer(search, scope.cluster.peers.timeMillis(), trace.snapshot(), List.of(), rows)));
             return;
         }
         List<Chunk> all = new ArrayList<>(2);
@@ -39,12 +41,13 @@ final class Searches {
                         trace,
                         search,
                         results,
-                        () -> onAnswer.accept(new Answer(search, trace.snapshot(), all, List.of())))
+                        () -> onAnswer.accept(
+                                new Answer(search, scope.cluster.peers.timeMillis(), trace.snapshot(), all, List.of())))
                 .resume();
     }
 
     static void count(Scope scope, Search search, LongConsumer onCount) {
-        Search bare = search.withoutValues();
+        Search bare = search.bare();
         if (search.limit > 0) {
             whole(scope, bare, answer -> onCount.accept(answer.size()));
             return;
@@ -70,7 +73,8 @@ final class Searches {
             @Override
             void deliver(List<Chunk> chunks) {
                 if (!chunks.isEmpty()) {
-                    pages.add(new Answer(search, trace.snapshot(), chunks, List.of()));
+                    pages.add(
+                            new Answer(search, scope.cluster.peers.timeMillis(), trace.snapshot(), chunks, List.of()));
                 }
             }
 
@@ -84,7 +88,8 @@ final class Searches {
                 trace,
                 search,
                 results,
-                () -> pages.finish(new Answer(search, trace.snapshot(), List.of(), List.of())));
+                () -> pages.finish(
+                        new Answer(search, scope.cluster.peers.timeMillis(), trace.snapshot(), List.of(), List.of())));
         pages.onRoom(query::resume);
         query.resume();
     }
@@ -94,15 +99,16 @@ final class Searches {
         if (search.limit > MAX_SERVER_LIMIT) {
             wide.run();
         } else {
-            NearestRows rows = new NearestRows(search.centre, search.limit);
-            new NearestQuery(scope, trace, search, rows, () -> onRows.accept(rows.rows()), wide).resume();
+            NearestRows rows = new NearestRows(search, search.limit);
+            DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onRows);
+            new NearestQuery(scope, trace, search, rows, () -> onRows.accept(rows.rows()), wide, sparse).resume();
         }
     }
 
     /** For a nearest N that does not fit one reply: a smaller search without values shows how dense the ground is. */
     private static void guessThenRead(Scope scope, Trace trace, Search search, Consumer<List<Row>> onRows) {
         int probed = Math.min(search.limit, MAX_SERVER_LIMIT);
-        nearest(scope, trace, search.withoutValues().nearest(probed), rows -> {
+        nearest(scope, trace, search.bare().nearest(probed), rows -> {
             double farthest =
                     rows.stream().mapToDouble(row -> row.distanceMeters).max().orElse(0);
             double guess = rows.size() < probed
@@ -118,12 +124,15 @@ final class Searches {
         double widest = search.centre.radiusMeters();
         double radius = radiusMeters >= Math.min(widest, Geo.MAX_DISTANCE_METERS) ? widest : radiusMeters;
         Search within = search.everythingWithin(radius);
-        NearestRows rows = new NearestRows(within.centre, search.limit);
+        NearestRows rows = new NearestRows(within, search.limit);
         new Query(scope, trace, within, rows, () -> {
                     if (rows.rows().size() == search.limit || radius == widest) {
                         onRows.accept(rows.rows());
                     } else {
-                        readWithin(scope, trace, search, Math.max(1, 2 * radius), onRows);
+                        // Each round reads the last one's ground again, so where little is found they had better be
+                        // few.
+                        double growth = rows.rows().size() < search.limit / 4.0 ? 4 : 2;
+                        readWithin(scope, trace, search, Math.max(1, growth * radius), onRows);
                     }
                 })
                 .resume();

@@ -223,7 +223,16 @@ final class Writer implements Lanes.Owner {
         switch (failure.getCode()) {
             case CONFLICT -> {
                 resends.answered(peer, pending);
-                order.finish(pending, new Outcome(0, false, MeanderException.of(failure)));
+                boolean missing = pending.write.needsItem() && !result.getExisted();
+                order.finish(
+                        pending,
+                        new Outcome(
+                                0,
+                                false,
+                                missing
+                                        ? MeanderException.onLoop(
+                                                ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
+                                        : MeanderException.of(failure)));
             }
             case MISROUTED -> misrouted(pending, peer, failure);
             case UNAVAILABLE -> {

@@ -66,7 +66,7 @@ class ChunkTest {
 
     private static List<WireItem> read(List<Chunk> chunks) {
         List<WireItem> items = new ArrayList<>();
-        for (Cursor row = new Cursor(chunks, null, new Circle(0, 0, 1)); row.next(); ) {
+        for (Cursor row = new Cursor(chunks, null, new Circle(0, 0, 1), 0); row.next(); ) {
             ByteString value = ByteString.copyFrom(row.bytes(), row.valueOffset(), row.valueLength());
             assertThat(new String(row.bytes(), row.idOffset(), row.idLength(), UTF_8))
                     .isEqualTo(row.id());

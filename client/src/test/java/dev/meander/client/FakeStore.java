@@ -221,7 +221,8 @@ final class FakeStore {
         Map<String, List<byte[]>> layers = new TreeMap<>();
         for (WireItem item : items) {
             ItemName name = ItemName.of(item.getName());
-            layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>()).add(Chunk.stored(name, item, values));
+            layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>())
+                    .add(Chunk.stored(name, item, values, true));
         }
         layers.forEach((layer, rows) -> {
             ByteString.Output out = ByteString.newOutput();

@@ -22,7 +22,7 @@ class InputTest {
         refused(ErrorCode.INVALID, "radius", () -> Search.circle(0, 0, Double.POSITIVE_INFINITY));
         refused(ErrorCode.INVALID, "south", () -> Search.box(2, 0, 1, 1));
         refused(ErrorCode.INVALID, "limit", () -> Search.circle(0, 0, 1).nearest(0));
-        refused(ErrorCode.INVALID, "box", () -> Search.box(0, 0, 1, 1).nearest(1));
+        refused(ErrorCode.INVALID, "needs a limit", () -> Search.box(0, 0, 1, 1).after("x"));
         refused(ErrorCode.INVALID, "version", () -> Write.delete("a", "b").ifVersion(0));
         refused(ErrorCode.INVALID, "host:port", () -> ClientOptions.of("localhost"));
         refused(ErrorCode.TOO_LARGE, "128 bytes", () -> Write.delete("é".repeat(65), "b"));

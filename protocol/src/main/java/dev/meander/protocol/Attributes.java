@@ -98,6 +98,11 @@ public final class Attributes {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
+    /** Whether a field's number is to be shown without a fraction. */
+    public static boolean isWhole(double number) {
+        return number == Math.rint(number) && Math.abs(number) <= 0x1p53;
+    }
+
     public static int countFields(byte[] bytes) {
         int count = 0;
         for (int at = afterDeadline(bytes, 0, bytes.length); at < bytes.length; at = next(bytes, at)) {

@@ -24,6 +24,9 @@ public final class Peers {
 
     public final Stamps stamps;
 
+    /** How far the cluster's time is ahead of the loop's. */
+    private long timeAheadMillis;
+
     private final Loop loop;
     private final Calls calls;
     /** Reads and pings have links of their own, which a server gives to its query threads. */
@@ -181,6 +184,11 @@ public final class Peers {
         }
     }
 
+    /** The time by which items expire, as the last reply to a read told it. */
+    public long timeMillis() {
+        return loop.nanos() / 1_000_000 + timeAheadMillis;
+    }
+
     private void heard(Peer peer, FailureDetector detector, Message reply, long now) {
         if (isLost(reply)) {
             detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
@@ -188,6 +196,9 @@ public final class Peers {
         }
         detector.heard(now);
         lastHeard = peer.relay == null ? peer : lastHeard;
+        if (reply.getTimeMs() != 0) {
+            timeAheadMillis = reply.getTimeMs() - now / 1_000_000;
+        }
         if (reply.getClock() != 0) {
             stamps.heard(reply.getClock(), now);
         }

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What time it is, by the wall clocks of most servers. Only expiry depends on it. The control range's leader sends
- * bounds on the time, and between its messages they run on this server's monotonic clock, and slowly widen. This
- * server's own wall clock is never trusted by itself. Any thread may read it.
+ * bounds on the time, and between its messages they run on this server's monotonic clock, and slowly widen. No item
+ * expires by this server's own wall clock. Any thread may read it.
  */
 public final class WallClock {
     /** How far from the truth most servers' wall clocks may be. */
@@ -51,6 +51,11 @@ public final class WallClock {
     public long latestMillis() {
         Bounds known = bounds;
         return known == null ? 0 : known.at(loop.nanos()).latest;
+    }
+
+    /** For telling readers how long an item has left. Until the bounds are known, this server's own clock has to do. */
+    public long estimateMillis() {
+        return bounds == null ? loop.wallMicros() / 1000 : latestMillis();
     }
 
     /**

@@ -90,7 +90,7 @@ public final class LocateService {
         } else {
             list(state, key.cell(), request, home.span().end().cell(), reply);
         }
-        return Message.newBuilder().setLocateReply(reply).setTimeMs(clock.latestMillis());
+        return Message.newBuilder().setLocateReply(reply).setTimeMs(clock.estimateMillis());
     }
 
     private record Listed(ItemName name, HomeRow row) {}

@@ -206,7 +206,7 @@ public final class QueryService {
         return Message.newBuilder()
                 .setNanos(nowNanos)
                 .setQueryReply(reply.setLoad(queue.load()))
-                .setTimeMs(services.wallClock().latestMillis());
+                .setTimeMs(services.wallClock().estimateMillis());
     }
 
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
@@ -261,7 +261,7 @@ public final class QueryService {
         services.counters().count(FETCHES);
         return Message.newBuilder()
                 .setFetchReply(reply)
-                .setTimeMs(services.wallClock().latestMillis());
+                .setTimeMs(services.wallClock().estimateMillis());
     }
 
     private Failure notHere(Key key) {
