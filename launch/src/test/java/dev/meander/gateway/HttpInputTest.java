@@ -81,7 +81,7 @@ class HttpInputTest {
         http.get(near + "&layer=%FF").isInvalid("UTF-8");
         http.get("/v1/box?south=2&west=0&north=1&east=1").isInvalid("south");
         http.get("/v1/layers/l/items/a/b").isError(404, "not_found", "%2F");
-        http.send("POST", ITEM, "{}").isError(405, "invalid", "PUT, GET, HEAD, DELETE");
+        http.send("POST", ITEM, "{}").isError(405, "invalid", "PUT, PATCH, GET, HEAD, DELETE");
     }
 
     @Test

@@ -52,9 +52,9 @@ public record Worker(
     }
 
     /** Reads an item, in its turn. */
-    public CompletableFuture<Optional<Item>> get(String layer, String id) {
+    public CompletableFuture<Optional<Item>> get(String layer, String id, boolean withValue) {
         return reads.run(
-                () -> client.get(layer, id),
+                () -> withValue ? client.get(layer, id) : client.getWithoutValue(layer, id),
                 found -> found.isPresent() ? found.get().value().length : 0);
     }
 

@@ -167,13 +167,13 @@ final class AnswerStream {
     private static long bytesOf(Answer page) {
         long bytes = 0;
         for (Cursor row = page.cursor(); row.next(); ) {
-            bytes += ROW_BYTES + row.idLength() + row.valueLength();
+            bytes += ROW_BYTES + row.idLength() + row.valueLength() + row.fieldBytes();
         }
         return bytes;
     }
 
     private void end() {
-        json.end(explain && page != null ? page.explain() : null);
+        json.end(page == null ? null : page.next().orElse(null), explain && page != null ? page.explain() : null);
         ByteBuf rest = scratch.take(exchange.connection.channel.alloc());
         if (streaming) {
             exchange.stream(type, rest, true);

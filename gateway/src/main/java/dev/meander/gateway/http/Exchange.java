@@ -265,7 +265,7 @@ final class Exchange {
         boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
                 && local.getAddress().isLoopbackAddress();
         Guard.check(request.headers(), host, route.access(), worker().security(), overLoopback);
-        packedBody = route.access() == Access.WRITE && Gzip.isUsed(request.headers());
+        packedBody = route.takesBody() && Gzip.isUsed(request.headers());
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
             connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -273,7 +273,7 @@ final class Exchange {
     }
 
     private void append(ByteBuf content) {
-        if (requireNonNull(route).access() != Access.WRITE) {
+        if (!requireNonNull(route).takesBody()) {
             throw invalid("this call takes no body");
         }
         if (body == null) {

@@ -31,7 +31,7 @@ final class ItemCalls {
         target.refuseOthers();
         exchange.reply(
                 SearchCalls.contentType(style),
-                exchange.worker().get(layer(target), id(target)).thenApply(found -> {
+                exchange.worker().get(layer(target), id(target), style.values()).thenApply(found -> {
                     Item item = found.orElseThrow(() -> absent(target));
                     exchange.requireRoom(style.values() ? item.value().length : 0);
                     return ItemsJson.item(item, style);
@@ -41,6 +41,11 @@ final class ItemCalls {
     static void put(Exchange exchange) {
         exchange.reply(
                 write(exchange, "put", WriteFields.of(exchange.takeBody())).thenApply(Json::saved));
+    }
+
+    static void patch(Exchange exchange) {
+        exchange.reply(
+                write(exchange, "patch", WriteFields.of(exchange.takeBody())).thenApply(Json::saved));
     }
 
     static void delete(Exchange exchange) {
@@ -79,6 +84,7 @@ final class ItemCalls {
         }
         fields.require(target.flag("if_absent", false), Write::ifAbsent);
         fields.require(target.flag("if_present", false), Write::ifPresent);
+        fields.requireAll(target.all("where"));
         target.refuseOthers();
         return exchange.worker().client().write(fields.toWrite(op, layer(target), id(target)));
     }

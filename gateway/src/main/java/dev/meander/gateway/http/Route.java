@@ -55,10 +55,15 @@ record Route(
         List<Route> routes = new ArrayList<>(List.of(
                 of("near", HttpMethod.GET, "v1/near", Access.READ, SearchCalls::near),
                 of("put", HttpMethod.PUT, item, Access.WRITE, ItemCalls::put),
+                of("patch", HttpMethod.PATCH, item, Access.WRITE, ItemCalls::patch),
                 of("get", HttpMethod.GET, item, Access.READ, ItemCalls::get),
                 of("delete", HttpMethod.DELETE, item, Access.WRITE, ItemCalls::delete),
                 of("box", HttpMethod.GET, "v1/box", Access.READ, SearchCalls::box),
                 of("count", HttpMethod.GET, "v1/count", Access.READ, SearchCalls::count),
+                of("within", HttpMethod.POST, "v1/within", Access.READ, SearchCalls::within),
+                of("count", HttpMethod.POST, "v1/count", Access.READ, SearchCalls::countWithin),
+                of("layers", HttpMethod.GET, "v1/layers", Access.READ, LayerCalls::list),
+                of("drop", HttpMethod.DELETE, "v1/layers/{layer}", Access.WRITE, LayerCalls::drop),
                 of("batch", HttpMethod.POST, "v1/batch", Access.WRITE, ItemCalls::batch),
                 of("status", HttpMethod.GET, "v1/status", Access.READ, OperatorCalls::status),
                 of("metrics", HttpMethod.GET, "metrics", Access.READ, OperatorCalls::metrics),
@@ -71,6 +76,10 @@ record Route(
     private static Route of(
             String name, HttpMethod method, String path, @Nullable Access access, Consumer<Exchange> handler) {
         return new Route(name, method, List.of(path.split("/", -1)), access, handler);
+    }
+
+    boolean takesBody() {
+        return !method.equals(HttpMethod.GET);
     }
 
     private boolean takes(HttpMethod asked) {

@@ -5,6 +5,7 @@ import static dev.meander.gateway.common.Errors.invalid;
 import com.google.common.primitives.Longs;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 
@@ -13,21 +14,24 @@ final class SearchCalls {
     private SearchCalls() {}
 
     static void near(Exchange exchange) {
-        Target target = exchange.target();
-        Search search = circle(target);
-        String limit = target.optional("limit");
-        answer(exchange, limit == null ? search : search.nearest(limit(limit)));
+        answer(exchange, circle(exchange.target()));
     }
 
     static void box(Exchange exchange) {
         answer(exchange, edges(exchange.target()));
     }
 
+    static void within(Exchange exchange) {
+        answer(exchange, polygon(exchange));
+    }
+
     static void count(Exchange exchange) {
         Target target = exchange.target();
-        Search search = (target.has("south") ? edges(target) : circle(target)).layers(target.all("layer"));
-        target.refuseOthers();
-        exchange.reply(exchange.worker().client().count(search).thenApply(Json::count));
+        count(exchange, target.has("south") ? edges(target) : circle(target));
+    }
+
+    static void countWithin(Exchange exchange) {
+        count(exchange, polygon(exchange));
     }
 
     static boolean wantsGeoJson(Target target) {
@@ -38,9 +42,27 @@ final class SearchCalls {
         return style.geoJson() ? "application/geo+json" : Exchange.JSON;
     }
 
+    private static void count(Exchange exchange, Search area) {
+        Search search = matching(exchange.target(), area);
+        exchange.target().refuseOthers();
+        exchange.reply(exchange.worker().client().count(search).thenApply(Json::count));
+    }
+
+    private static Search matching(Target target, Search area) {
+        Search search = area.layers(target.all("layer"));
+        for (String condition : target.all("where")) {
+            search = search.where(condition);
+        }
+        return search;
+    }
+
     private static void answer(Exchange exchange, Search area) {
         Target target = exchange.target();
-        Search search = area.layers(target.all("layer"));
+        Search search = matching(target, area);
+        String limit = target.optional("limit");
+        search = limit == null ? search : search.nearest(limit(limit));
+        String after = target.optional("after");
+        search = after == null ? search : search.after(after);
         if (target.choice("sort", "distance") != null) {
             search = search.sorted();
         }
@@ -56,7 +78,21 @@ final class SearchCalls {
     }
 
     private static Search edges(Target target) {
-        return Search.box(target.number("south"), target.number("west"), target.number("north"), target.number("east"));
+        return centred(
+                target,
+                Search.box(
+                        target.number("south"), target.number("west"), target.number("north"), target.number("east")));
+    }
+
+    private static Search polygon(Exchange exchange) {
+        return centred(exchange.target(), GeoJson.polygon(exchange.takeBody()));
+    }
+
+    /** A box or polygon may have a centre for its distances, and a radius. */
+    private static Search centred(Target target, Search shape) {
+        Search search =
+                target.has("lat") || target.has("lon") ? shape.from(target.number("lat"), target.number("lon")) : shape;
+        return target.has("radius_m") ? search.within(target.number("radius_m")) : search;
     }
 
     private static int limit(String text) {

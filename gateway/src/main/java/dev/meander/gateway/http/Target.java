@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ final class Target {
     private @Nullable String authority;
     private final List<String> segments = new ArrayList<>();
     private final Map<String, List<String>> parameters = new LinkedHashMap<>();
-    private final List<String> known = new ArrayList<>();
+    private final Set<String> known = new LinkedHashSet<>();
 
     /** Splits before it decodes, so an encoded slash stays inside its segment. A plus is a space only in the query. */
     Target(String target) {
@@ -65,6 +67,7 @@ final class Target {
     }
 
     boolean has(String name) {
+        known.add(name);
         return parameters.containsKey(name);
     }
 

@@ -7,8 +7,11 @@ import dev.meander.client.Explain;
 import dev.meander.client.Item;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Bytes.Label;
+import dev.meander.protocol.Attributes;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,8 @@ public final class ItemsJson {
     private static final Label DISTANCE = Label.of(",\"distance_m\":");
     private static final Label VERSION = Label.of(",\"version\":\"");
     private static final Label VALUE = Label.of(",\"value\":");
+    private static final Label FIELDS = Label.of(",\"fields\":");
+    private static final Label TTL = Label.of(",\"ttl_s\":");
     private static final byte[] VALUE_BASE64 = ",\"value_base64\":\"".getBytes(UTF_8);
     private static final byte[] GEOMETRY = "},\"geometry\":{\"type\":\"Point\",\"coordinates\":[".getBytes(UTF_8);
 
@@ -47,6 +52,7 @@ public final class ItemsJson {
         Strings.add(json.out, item.id());
         json.position(item.lat(), item.lon());
         json.content(item.version(), item.value(), 0, item.value().length);
+        json.attributes(item.fields(), item.timeLeft());
         json.close(item.lat(), item.lon());
         return json.out.take();
     }
@@ -72,11 +78,16 @@ public final class ItemsJson {
         if (style.versions || style.values) {
             content(row.version(), bytes, row.valueOffset(), row.valueLength());
         }
+        attributes(row.fields(), row.timeLeft());
         close(lat, lon);
     }
 
-    public void end(@Nullable Explain explain) {
+    /** {@code next} is the cursor of the following page. */
+    public void end(@Nullable String next, @Nullable Explain explain) {
         out.add("],\"count\":").addLong(count);
+        if (next != null) {
+            Strings.add(out.add(",\"next\":"), next);
+        }
         if (explain != null) {
             out.add(",\"explain\":").add(Json.explain(explain));
         }
@@ -115,6 +126,32 @@ public final class ItemsJson {
                         .add('"');
             }
         }
+    }
+
+    private void attributes(Map<String, Object> fields, @Nullable Duration timeLeft) {
+        if (!fields.isEmpty()) {
+            addFields(out.add(FIELDS), fields);
+        }
+        if (timeLeft != null) {
+            out.add(TTL).addDouble(timeLeft.toMillis() / 1000.0);
+        }
+    }
+
+    /** As one object. There must be a field. */
+    public static Bytes addFields(Bytes out, Map<String, Object> fields) {
+        char before = '{';
+        for (Map.Entry<String, Object> field : fields.entrySet()) {
+            Strings.add(out.add(before), field.getKey());
+            out.add(':');
+            switch (field.getValue()) {
+                case String text -> Strings.add(out, text);
+                case Double number when Attributes.isWhole(number) -> out.addLong(number.longValue());
+                case Double number -> out.addDouble(number);
+                default -> out.add(field.getValue().toString());
+            }
+            before = ',';
+        }
+        return out.add('}');
     }
 
     private void close(double lat, double lon) {

@@ -13,6 +13,7 @@ import dev.meander.wire.ClusterStatus;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -38,6 +39,19 @@ public final class Json {
 
     public static byte[] count(long count) {
         return object(json -> json.writeNumberProperty("count", count));
+    }
+
+    public static byte[] layers(Map<String, Long> counts) {
+        return object(json -> objects(
+                json,
+                "layers",
+                List.copyOf(counts.entrySet()),
+                layer -> json.writeStringProperty("layer", layer.getKey())
+                        .writeNumberProperty("count", layer.getValue().longValue())));
+    }
+
+    public static byte[] dropped(long count) {
+        return object(json -> json.writeBooleanProperty("deleted", count > 0).writeNumberProperty("count", count));
     }
 
     public static byte[] error(MeanderException error) {

@@ -10,10 +10,14 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Filter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -29,6 +33,9 @@ import tools.jackson.core.ObjectWriteContext;
 public final class WriteFields {
     public static final int MAX_BATCH = 10_000;
 
+    /** Enough to be past the limit, even in a patch that removes as many as it may. */
+    private static final int MAX_FIELDS_READ = 2 * Attributes.MAX_FIELDS + 1;
+
     /** One element of a batch: a write, or why it is not one. */
     public record Entry(
             boolean delete, @Nullable Write write, @Nullable MeanderException error) {}
@@ -39,6 +46,10 @@ public final class WriteFields {
     private @Nullable Double lat;
     private @Nullable Double lon;
     private byte @Nullable [] value;
+    private @Nullable Map<String, @Nullable Object> fields;
+    private @Nullable Double ttlSeconds;
+    private boolean ttlIsNull;
+    private final List<String> where = new ArrayList<>();
     private @Nullable UnaryOperator<Write> condition;
     private @Nullable MeanderException firstError;
 
@@ -77,6 +88,10 @@ public final class WriteFields {
         require(true, write -> write.ifVersion(version));
     }
 
+    public void requireAll(List<String> conditions) {
+        where.addAll(conditions);
+    }
+
     public void require(boolean wanted, UnaryOperator<Write> next) {
         if (wanted) {
             if (condition != null) {
@@ -97,15 +112,30 @@ public final class WriteFields {
         Write write = switch (op) {
             case "put" ->
                 Write.put(layer, id, given("lat", lat), given("lon", lon), value == null ? new byte[0] : value);
+            case "patch" -> patch(layer, id);
             case "delete" -> {
                 if (lat != null || lon != null || value != null) {
                     throw invalid("a delete takes no lat, lon or value");
                 }
                 yield Write.delete(layer, id);
             }
-            default -> throw invalid("op must be put or delete, not " + Errors.quote(op));
+            default -> throw invalid("op must be put, patch or delete, not " + Errors.quote(op));
         };
+        write = fields == null ? write : write.fields(fields);
+        write = ttlSeconds == null ? write : write.ttlSeconds(ttlSeconds);
+        for (String each : where) {
+            write = write.where(each);
+        }
         return condition == null ? write : condition.apply(write);
+    }
+
+    private Write patch(String layer, String id) {
+        if (ttlIsNull) {
+            throw invalid("a patch cannot take a time to live away; a PUT without ttl_s does");
+        }
+        Write patch = Write.patch(layer, id);
+        patch = lat == null && lon == null ? patch : patch.at(given("lat", lat), given("lon", lon));
+        return value == null ? patch : patch.value(value);
     }
 
     private Entry entry() {
@@ -120,7 +150,7 @@ public final class WriteFields {
         }
     }
 
-    private static <T> T parse(byte[] body, Function<JsonParser, T> reader) {
+    static <T> T parse(byte[] body, Function<JsonParser, T> reader) {
         if (!Utf8.isWellFormed(body)) {
             throw invalid("the body is not valid UTF-8; send other bytes as value_base64");
         }
@@ -170,12 +200,59 @@ public final class WriteFields {
             case "lat" -> lat = number(name, json);
             case "lon" -> lon = number(name, json);
             case "value", "value_base64" -> setValue(name, json);
+            case "fields" -> readFields(json);
+            case "ttl_s" -> {
+                ttlIsNull = json.currentToken() == JsonToken.VALUE_NULL;
+                ttlSeconds = ttlIsNull ? null : number(name, json);
+            }
+            case "where" -> readWhere(json);
             case "if_version" -> requireVersion(text(name, json));
             case "if_absent" -> require(flag(name, json), Write::ifAbsent);
             case "if_present" -> require(flag(name, json), Write::ifPresent);
             default ->
                 throw invalid("unknown field " + Errors.quote(name) + "; a write has lat, lon, value or value_base64,"
-                        + " and if_version, if_absent or if_present");
+                        + " fields, ttl_s, where, and if_version, if_absent or if_present");
+        }
+    }
+
+    /** The write judges the fields, so that a bad one does not stop the reading of a batch. */
+    private void readFields(JsonParser json) {
+        if (json.currentToken() == JsonToken.VALUE_NULL) {
+            return;
+        }
+        expect(json.currentToken() == JsonToken.START_OBJECT, "fields", "an object", json);
+        Map<String, @Nullable Object> read = new HashMap<>();
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            Object field = switch (json.nextToken()) {
+                case VALUE_NULL -> null;
+                case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> json.getDoubleValue();
+                case VALUE_STRING -> json.getString();
+                default -> List.of();
+            };
+            json.skipChildren();
+            if (read.size() < MAX_FIELDS_READ) {
+                read.put(name, field);
+            }
+        }
+        fields = read;
+    }
+
+    private void readWhere(JsonParser json) {
+        if (!json.isExpectedStartArrayToken()) {
+            where.add(text("where", json));
+            return;
+        }
+        boolean sound = true;
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            sound &= json.currentToken() == JsonToken.VALUE_STRING;
+            if (where.size() <= Filter.MAX_CONDITIONS) {
+                where.add(json.getString());
+            }
+            json.skipChildren();
+        }
+        if (!sound) {
+            throw invalid("where must be a string or an array of strings");
         }
     }
 

@@ -80,7 +80,8 @@ record Command(
                         + " or use GEOADD NX or a conditional write over HTTP";
             case "eval", "evalsha", "fcall", "script", "function" ->
                 "Meander runs no scripts. To change an item only if it is unchanged, use if_version over HTTP";
-            case "expire", "pexpire", "expireat", "ttl" -> "nothing expires in Meander. Remove members with ZREM";
+            case "expire", "pexpire", "expireat", "ttl" ->
+                "a key cannot expire, but a member can: give it ttl_s over HTTP, which GEOADD keeps";
             case "geosearchstore" -> GeoQuery.NO_STORE;
             case "zrange", "zscan", "scan", "keys" -> "list items with GEOSEARCH, or with 'meander export'";
             case "flushall", "flushdb", "unlink" -> "empty one layer at a time with DEL";

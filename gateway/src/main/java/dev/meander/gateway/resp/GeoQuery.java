@@ -39,6 +39,7 @@ final class GeoQuery {
     private double radiusMeters = -1;
     private double widthMeters = -1;
     private double heightMeters;
+    private @Nullable FlatPolygon polygon;
 
     GeoQuery(Arguments arguments) {
         layer = arguments.key();
@@ -57,11 +58,14 @@ final class GeoQuery {
                 readOption(word, arguments);
             }
         }
+        if (polygon != null) {
+            centre = polygon.centre();
+        }
         if (centre == null && member == null) {
             throw invalid("exactly one of FROMMEMBER or FROMLONLAT can be specified for GEOSEARCH");
         }
-        if (radiusMeters < 0 && widthMeters < 0) {
-            throw invalid("exactly one of BYRADIUS and BYBOX can be specified for GEOSEARCH");
+        if (radiusMeters < 0 && widthMeters < 0 && polygon == null) {
+            throw invalid("exactly one of BYRADIUS, BYBOX and BYPOLYGON can be specified for GEOSEARCH");
         }
         if (any && count == 0) {
             throw invalid("the ANY argument requires COUNT argument");
@@ -71,8 +75,11 @@ final class GeoQuery {
         }
     }
 
-    /** A circle that holds every item that snaps into the shape. */
+    /** An area that holds every item that snaps into the shape, with its distances from this point. */
     Search circleAround(Point from) {
+        if (polygon != null) {
+            return polygon.bounds().from(from.lat(), from.lon());
+        }
         // Any point of a box is reached by going north or south, then across.
         double reach = radiusMeters >= 0 ? radiusMeters : widthMeters / 2 + heightMeters / 2;
         return Search.circle(from.lat(), from.lon(), radians(reach) * Geo.EARTH_RADIUS_METERS);
@@ -80,7 +87,7 @@ final class GeoQuery {
 
     /** The same, but a box where that fits more tightly. */
     Search areaAround(Point from) {
-        if (radiusMeters >= 0) {
+        if (widthMeters < 0) {
             return circleAround(from);
         }
         double halfHeight = Math.toDegrees(radians(heightMeters / 2));
@@ -101,6 +108,9 @@ final class GeoQuery {
 
     /** Redis measures a box's width at the latitude of the point. */
     boolean contains(Point from, Point point, double meters) {
+        if (polygon != null) {
+            return polygon.contains(point);
+        }
         return radiusMeters >= 0
                 ? meters <= radiusMeters
                 : from.metersNorthOrSouthTo(point) <= heightMeters / 2
@@ -113,7 +123,12 @@ final class GeoQuery {
     }
 
     private boolean readShape(String word, Arguments arguments) {
-        if (word.equals("frommember") && centre == null) {
+        if (polygon != null) {
+            return false;
+        }
+        if (word.equals("bypolygon") && centre == null && member == null && radiusMeters < 0 && widthMeters < 0) {
+            polygon = FlatPolygon.read(arguments);
+        } else if (word.equals("frommember") && centre == null) {
             member = arguments.member();
         } else if (word.equals("fromlonlat") && member == null) {
             centre = arguments.point();

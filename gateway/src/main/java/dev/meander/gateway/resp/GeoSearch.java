@@ -165,7 +165,7 @@ final class GeoSearch {
     }
 
     private Search bare(Search area) {
-        return area.layers(query.layer).withoutValues();
+        return area.layers(query.layer).withoutValues().withoutFields();
     }
 
     private Comparator<Match> order() {

@@ -59,11 +59,14 @@ final class ReadCommands {
     }
 
     static Search everywhere(String layer) {
-        return Search.circle(0, 0, 4 * Point.EARTH_RADIUS_METERS).layers(layer).withoutValues();
+        return Search.circle(0, 0, 4 * Point.EARTH_RADIUS_METERS)
+                .layers(layer)
+                .withoutValues()
+                .withoutFields();
     }
 
     static CompletableFuture<Optional<Point>> locate(RespConnection connection, String layer, String member) {
-        return connection.worker.get(layer, member).thenApply(item -> item.map(Point::snapped));
+        return connection.worker.get(layer, member, false).thenApply(item -> item.map(Point::snapped));
     }
 
     private static CompletableFuture<Reply> each(

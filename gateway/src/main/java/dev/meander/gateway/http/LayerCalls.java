@@ -1,0 +1,26 @@
+package dev.meander.gateway.http;
+
+import static dev.meander.gateway.common.Errors.invalid;
+
+import dev.meander.gateway.json.Json;
+
+/** Listing layers, and dropping one. */
+final class LayerCalls {
+    private LayerCalls() {}
+
+    static void list(Exchange exchange) {
+        exchange.target().refuseOthers();
+        exchange.reply(exchange.worker().client().layers().thenApply(Json::layers));
+    }
+
+    static void drop(Exchange exchange) {
+        exchange.target().refuseOthers();
+        if (exchange.takeBody().length > 0) {
+            throw invalid("dropping a layer takes no body, and no condition");
+        }
+        exchange.reply(exchange.worker()
+                .client()
+                .dropLayer(exchange.target().segments().get(2))
+                .thenApply(Json::dropped));
+    }
+}

@@ -1,0 +1,118 @@
+package dev.meander.gateway.json;
+
+import static dev.meander.gateway.common.Errors.invalid;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Search;
+import dev.meander.gateway.common.Errors;
+import dev.meander.geo.Polygon;
+import dev.meander.geo.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Reads a polygon as RFC 7946 has it: a Polygon or MultiPolygon, by itself or in a Feature or FeatureCollection. */
+public final class GeoJson {
+    /** An array and up to three numbers for each vertex, and room for the rings that close themselves. */
+    private static final int MAX_VALUES = 8 * Polygon.MAX_VERTICES;
+
+    private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features");
+
+    private final List<List<List<Position>>> parts = new ArrayList<>();
+    private int values;
+
+    private GeoJson() {}
+
+    /** Throws {@link MeanderException}, naming the cause. */
+    public static Search polygon(byte[] body) {
+        GeoJson reader = new GeoJson();
+        reader.add(WriteFields.parse(body, reader::value));
+        return Search.polygons(reader.parts);
+    }
+
+    /** As lists and maps, without the members that do not matter. They may come in any order. */
+    private Object value(JsonParser json) {
+        if (++values > MAX_VALUES) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE, "a polygon is limited to " + Polygon.MAX_VERTICES + " vertices");
+        }
+        if (json.isExpectedStartArrayToken()) {
+            List<Object> list = new ArrayList<>();
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                list.add(value(json));
+            }
+            return list;
+        }
+        if (json.isExpectedStartObjectToken()) {
+            Map<String, Object> object = new HashMap<>();
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                json.nextToken();
+                if (MEMBERS.contains(name)) {
+                    object.put(name, value(json));
+                } else {
+                    json.skipChildren();
+                }
+            }
+            return object;
+        }
+        return json.currentToken().isNumeric() ? (Object) json.getDoubleValue() : json.getString();
+    }
+
+    private void add(@Nullable Object value) {
+        if (!(value instanceof Map<?, ?> object && object.get("type") instanceof String type)) {
+            throw invalid("the polygon must be a GeoJSON object with a type, such as Polygon or MultiPolygon");
+        }
+        switch (type) {
+            case "Polygon" -> addPart(object.get("coordinates"));
+            case "MultiPolygon" ->
+                array(object.get("coordinates"), "a MultiPolygon's coordinates").forEach(this::addPart);
+            case "Feature" -> add(object.get("geometry"));
+            case "FeatureCollection" ->
+                array(object.get("features"), "features").forEach(this::add);
+            default -> throw invalid("the type must be Polygon or MultiPolygon, not " + Errors.quote(type));
+        }
+    }
+
+    private void addPart(@Nullable Object rings) {
+        parts.add(array(rings, "a polygon's coordinates").stream()
+                .map(GeoJson::ring)
+                .toList());
+    }
+
+    private static List<Position> ring(Object positions) {
+        List<Position> ring =
+                array(positions, "a ring").stream().map(GeoJson::position).toList();
+        if (ring.size() < 4) {
+            throw invalid("a ring has at least 4 positions, the last the same as the first, not " + ring.size());
+        }
+        if (ring.getFirst().lat() != ring.getLast().lat()
+                || ring.getFirst().lon() != ring.getLast().lon()) {
+            throw invalid("a ring is not closed: its last position must be the same as its first");
+        }
+        return ring;
+    }
+
+    private static Position position(Object value) {
+        if (value instanceof List<?> pair
+                && pair.size() >= 2
+                && pair.get(0) instanceof Double lon
+                && pair.get(1) instanceof Double lat) {
+            return new Position(lat, lon);
+        }
+        throw invalid(
+                "a position must be [longitude, latitude]; a Polygon's coordinates are an array of rings of them");
+    }
+
+    private static List<?> array(@Nullable Object value, String what) {
+        if (value instanceof List<?> list) {
+            return list;
+        }
+        throw invalid(what + " must be an array");
+    }
+}
