@@ -66,8 +66,10 @@ final class ExportCommand extends ClientCommand {
 
     private void write(MeanderClient client, OutputStream out, Format otherwise) throws IOException {
         OutputStream packed = Format.isCompressed(file.toString()) ? new GZIPOutputStream(out, 1 << 16) : out;
-        ItemWriter writer = ItemWriter.of(
-                Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise), packed);
+        Format chosen =
+                Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise);
+        boolean table = chosen == Format.CSV || chosen == Format.TSV;
+        ItemWriter writer = ItemWriter.of(chosen, packed, !table || client.anyHasFields(layers));
         client.export(layers, page -> {
             page.forEach(writer::write);
             written.addAndGet(page.size());

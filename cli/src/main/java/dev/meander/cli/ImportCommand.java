@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.CountingInputStream;
 import dev.meander.client.ErrorCode;
-import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.protocol.ClusterMap;
@@ -26,6 +25,7 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +58,12 @@ final class ImportCommand extends ClientCommand implements Report {
 
     @Option(names = "--rest-as-value", description = "Store all other columns in the value, as a JSON object.")
     private boolean restAsValue;
+
+    @Option(
+            names = "--field-column",
+            paramLabel = "NAME",
+            description = "Store this column as a field; may be repeated.")
+    private List<String> fieldColumns = new ArrayList<>();
 
     @Option(names = "--verbatim", description = "Keep the apostrophes that an export puts before formulas.")
     private boolean verbatim;
@@ -107,6 +113,19 @@ final class ImportCommand extends ClientCommand implements Report {
         choose(Field.LAYER, column);
     }
 
+    @Option(
+            names = "--fields-column",
+            paramLabel = "C",
+            description = "Likewise for a JSON object of fields; '' for none.")
+    void fieldsColumn(String column) {
+        choose(Field.FIELDS, column);
+    }
+
+    @Option(names = "--ttl-column", paramLabel = "C", description = "Likewise for the seconds to live; '' for none.")
+    void ttlColumn(String column) {
+        choose(Field.TTL, column);
+    }
+
     private void choose(Field field, @Nullable String column) {
         if (column != null) {
             columns.put(field, column);
@@ -131,11 +150,11 @@ final class ImportCommand extends ClientCommand implements Report {
 
     private void check(InputStream in) throws IOException {
         AtomicLong valid = new AtomicLong();
-        ItemWriter printer = ItemWriter.of(Format.JSONL, terminal().out());
+        ItemWriter printer = ItemWriter.of(Format.JSONL, terminal().out(), true);
         Consumer<Row> sink = row -> {
             valid.incrementAndGet();
             if (print) {
-                printer.write(new Item(row.layer(), row.id(), row.lat(), row.lon(), row.value(), 0));
+                printer.write(row.item());
             }
         };
         try {
@@ -244,7 +263,7 @@ final class ImportCommand extends ClientCommand implements Report {
     }
 
     private ReadOptions options() {
-        return new ReadOptions(format, encoding, layer, columns, restAsValue, verbatim);
+        return new ReadOptions(format, encoding, layer, columns, restAsValue, verbatim, fieldColumns);
     }
 
     private boolean isInput() {

@@ -3,19 +3,28 @@ package dev.meander.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Maps;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
+import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +38,16 @@ final class ItemCommands {
         return Utf8.isWellFormed(value)
                 ? Terminal.visible(new String(value, UTF_8))
                 : "(" + value.length + " bytes, not text)";
+    }
+
+    /** Its fields as JSON and its time left, each after the separator. Empty if it has neither. */
+    static String describe(Map<String, Object> fields, @Nullable Duration timeLeft, String separator) {
+        String json = fields.isEmpty()
+                ? ""
+                : separator + describe(ItemsJson.addFields(new Bytes(), fields).take());
+        return timeLeft == null
+                ? json
+                : json + separator + "expires in " + Terminal.decimal(timeLeft.toMillis() / 1e3, 1) + " s";
     }
 
     abstract static class OnItem extends ClientCommand {
@@ -50,16 +69,75 @@ final class ItemCommands {
         @Nullable
         Long ifVersion;
 
+        @Option(
+                names = "--where",
+                paramLabel = "CONDITION",
+                description = "Only if the item meets this, such as state=free; may be repeated.")
+        private List<String> conditions = new ArrayList<>();
+
         final Outcome send(Write write) {
             Write conditional = ifVersion == null ? write : write.ifVersion(ifVersion);
+            for (String condition : conditions) {
+                conditional = conditional.where(condition);
+            }
             try (MeanderClient client = cluster.connect()) {
                 return client.write(conditional);
             }
         }
     }
 
-    @Command(name = "put", description = "Insert or move an item.")
-    static final class Put extends Change {
+    abstract static class Save extends Change {
+        @Option(
+                names = "--value-file",
+                paramLabel = "FILE",
+                description = "Take the value from a file, or - for input.")
+        private @Nullable Path valueFile;
+
+        @Option(
+                names = {"-f", "--field"},
+                paramLabel = "NAME=VALUE",
+                description = "A number, true, false or else a text; may be repeated.")
+        private Map<String, String> texts = new LinkedHashMap<>();
+
+        @Option(names = "--ttl", paramLabel = "SECONDS", description = "Delete the item so much later.")
+        private @Nullable Double ttlSeconds;
+
+        /** Adds the value, fields and time to live that were given, and sends the write. */
+        final int save(Write bare, @Nullable String text, List<String> removed) throws IOException {
+            byte[] value = value(text);
+            Map<String, @Nullable Object> fields = new HashMap<>(Maps.transformValues(texts, Filter::valueOf));
+            removed.forEach(name -> fields.put(name, null));
+            Write write = (value == null ? bare : bare.value(value)).fields(fields);
+            Outcome outcome = send(ttlSeconds == null ? write : write.ttlSeconds(ttlSeconds));
+            if (json) {
+                terminal().print(Json.saved(outcome));
+            } else {
+                terminal().print("Saved " + name() + " as version " + outcome.version() + ".");
+            }
+            return Exit.OK;
+        }
+
+        private byte @Nullable [] value(@Nullable String text) throws IOException {
+            if (valueFile == null) {
+                return text == null ? null : text.getBytes(UTF_8);
+            }
+            if (text != null) {
+                throw new IllegalArgumentException("give a value or --value-file, not both");
+            }
+            try (InputStream in =
+                    valueFile.toString().equals("-") ? terminal().in() : Files.newInputStream(valueFile)) {
+                byte[] value = in.readNBytes(ItemName.MAX_VALUE_BYTES);
+                if (in.read() >= 0) {
+                    throw new MeanderException(
+                            ErrorCode.TOO_LARGE, "the value is over the limit of " + value.length + " bytes");
+                }
+                return value;
+            }
+        }
+    }
+
+    @Command(name = "put", description = "Insert an item, or replace all of it.")
+    static final class Put extends Save {
         @Parameters(index = "1", paramLabel = "LAT")
         private double lat;
 
@@ -68,12 +146,6 @@ final class ItemCommands {
 
         @Parameters(index = "3", arity = "0..1", paramLabel = "VALUE", description = "Text. Default: empty.")
         private @Nullable String text;
-
-        @Option(
-                names = "--value-file",
-                paramLabel = "FILE",
-                description = "Take the value from a file, or - for input.")
-        private @Nullable Path valueFile;
 
         @Option(names = "--if-absent", description = "Only if there is no such item.")
         private boolean ifAbsent;
@@ -86,32 +158,32 @@ final class ItemCommands {
             if ((ifAbsent ? 1 : 0) + (ifPresent ? 1 : 0) + (ifVersion == null ? 0 : 1) > 1) {
                 throw new IllegalArgumentException("give only one of --if-absent, --if-present and --if-version");
             }
-            Write write = Write.put(layer, id, lat, lon, value());
-            Outcome outcome = send(ifAbsent ? write.ifAbsent() : ifPresent ? write.ifPresent() : write);
-            if (json) {
-                terminal().print(Json.saved(outcome));
-            } else {
-                terminal().print("Saved " + name() + " as version " + outcome.version() + ".");
-            }
-            return Exit.OK;
+            Write write = Write.put(layer, id, lat, lon, new byte[0]);
+            return save(ifAbsent ? write.ifAbsent() : ifPresent ? write.ifPresent() : write, text, List.of());
         }
+    }
 
-        private byte[] value() throws IOException {
-            if (valueFile == null) {
-                return text == null ? new byte[0] : text.getBytes(UTF_8);
+    @Command(name = "patch", description = "Change only some parts of an item.")
+    static final class Patch extends Save {
+        @Parameters(index = "1", arity = "0..1", paramLabel = "LAT")
+        private @Nullable Double lat;
+
+        @Parameters(index = "2", arity = "0..1", paramLabel = "LON")
+        private @Nullable Double lon;
+
+        @Option(names = "--value", paramLabel = "TEXT", description = "The new value.")
+        private @Nullable String text;
+
+        @Option(names = "--remove", paramLabel = "NAME", description = "Take this field away; may be repeated.")
+        private List<String> removed = new ArrayList<>();
+
+        @Override
+        public Integer call() throws IOException {
+            if (lat != null && lon == null) {
+                throw new IllegalArgumentException("give LAT and LON together");
             }
-            if (text != null) {
-                throw new IllegalArgumentException("give VALUE or --value-file, not both");
-            }
-            try (InputStream in =
-                    valueFile.toString().equals("-") ? terminal().in() : Files.newInputStream(valueFile)) {
-                byte[] value = in.readNBytes(ItemName.MAX_VALUE_BYTES);
-                if (in.read() >= 0) {
-                    throw new MeanderException(
-                            ErrorCode.TOO_LARGE, "the value is over the limit of " + value.length + " bytes");
-                }
-                return value;
-            }
+            Write write = Write.patch(layer, id);
+            return save(lat == null || lon == null ? write : write.at(lat, lon), text, removed);
         }
     }
 
@@ -149,7 +221,9 @@ final class ItemCommands {
             } else if (json || geoJson) {
                 terminal().print(ItemsJson.item(item, new ItemsJson.Style(geoJson, true, true)));
             } else {
-                terminal().print(name() + " at " + item.lat() + ", " + item.lon() + ", version " + item.version());
+                terminal()
+                        .print(name() + " at " + item.lat() + ", " + item.lon() + ", version " + item.version()
+                                + describe(item.fields(), item.timeLeft(), ", "));
                 if (item.value().length > 0) {
                     terminal().print(describe(item.value()));
                 }

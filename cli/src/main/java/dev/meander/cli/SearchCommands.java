@@ -6,8 +6,12 @@ import dev.meander.client.Explain;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +32,27 @@ final class SearchCommands {
                 description = "Only this layer; may be repeated. Default: all.")
         private List<String> layers = new ArrayList<>();
 
+        @Option(
+                names = {"-w", "--where"},
+                paramLabel = "CONDITION",
+                description = "Only items that meet this, such as 'battery>30'; may be repeated.")
+        private List<String> conditions = new ArrayList<>();
+
+        @Option(
+                names = {"-n", "--limit"},
+                paramLabel = "N",
+                description = "Only the nearest N, sorted.")
+        private @Nullable Integer limit;
+
+        @Option(names = "--sort", description = "Nearest first. The whole answer must then fit in memory.")
+        private boolean sort;
+
+        @Option(
+                names = "--after",
+                paramLabel = "CURSOR",
+                description = "With a limit: the page after the one that gave this cursor.")
+        private @Nullable String after;
+
         @Option(names = "--count", description = "Print only how many there are.")
         private boolean count;
 
@@ -43,11 +68,11 @@ final class SearchCommands {
         private @Nullable Answer lastPage;
         private long found;
 
-        abstract Search area();
+        abstract Search area() throws IOException;
 
         @Override
-        public final Integer call() {
-            Search search = area().layers(layers);
+        public final Integer call() throws IOException {
+            Search search = search();
             try (MeanderClient client = cluster.connect()) {
                 if (count && json) {
                     terminal().print(Json.count(client.count(search)));
@@ -62,6 +87,19 @@ final class SearchCommands {
             return Exit.OK;
         }
 
+        private Search search() throws IOException {
+            Search search = area().layers(layers);
+            for (String condition : conditions) {
+                search = search.where(condition);
+            }
+            search = limit != null ? search.nearest(limit) : sort ? search.sorted() : search;
+            return after == null ? search : search.after(after);
+        }
+
+        private @Nullable String next() {
+            return lastPage == null ? null : lastPage.next().orElse(null);
+        }
+
         private void printJson(MeanderClient client, Search search) {
             Bytes text = new Bytes();
             ItemsJson items = new ItemsJson(new ItemsJson.Style(geoJson, !noValues, true), text);
@@ -73,7 +111,7 @@ final class SearchCommands {
                 }
                 terminal().write(text.take());
             });
-            items.end(explanation());
+            items.end(next(), explanation());
             terminal().print(text.take());
         }
 
@@ -89,7 +127,8 @@ final class SearchCommands {
                                     Double.toString(row.lat()),
                                     Double.toString(row.lon()),
                                     Terminal.decimal(row.distanceMeters(), 1) + " m",
-                                    ItemCommands.describe(row.value())));
+                                    ItemCommands.describe(row.value())
+                                            + ItemCommands.describe(row.fields(), row.timeLeft(), "\t")));
                 }
             });
             terminal().flush();
@@ -98,6 +137,9 @@ final class SearchCommands {
                     .say(Terminal.number(found)
                             + (found == 1 ? " item" : " items")
                             + (how == null ? "" : ", from ranges " + how.ranges() + " on servers " + how.servers()));
+            if (next() != null) {
+                terminal().say("For the next page: --after " + next());
+            }
         }
 
         private @Nullable Explain explanation() {
@@ -118,19 +160,9 @@ final class SearchCommands {
         @Parameters(index = "2", paramLabel = "RADIUS", description = "Metres, or with a unit: 500m, 2km, 3mi, 90ft.")
         private String radius = "";
 
-        @Option(
-                names = {"-n", "--limit"},
-                paramLabel = "N",
-                description = "Only the nearest N, sorted.")
-        private @Nullable Integer limit;
-
-        @Option(names = "--sort", description = "Nearest first. The whole answer must then fit in memory.")
-        private boolean sort;
-
         @Override
         Search area() {
-            Search circle = Search.circle(lat, lon, meters(radius));
-            return limit != null ? circle.nearest(limit) : sort ? circle.sorted() : circle;
+            return Search.circle(lat, lon, meters(radius));
         }
 
         private static double meters(String text) {
@@ -166,6 +198,20 @@ final class SearchCommands {
         @Override
         Search area() {
             return Search.box(south, west, north, east);
+        }
+    }
+
+    @Command(name = "within", description = "Find the items in a polygon.")
+    static final class Within extends Find {
+        @Parameters(
+                paramLabel = "FILE",
+                description = "A GeoJSON Polygon or MultiPolygon, or features of them; - for input.")
+        private Path file = Path.of("-");
+
+        @Override
+        Search area() throws IOException {
+            return GeoJson.polygon(
+                    file.toString().equals("-") ? terminal().in().readAllBytes() : Files.readAllBytes(file));
         }
     }
 }

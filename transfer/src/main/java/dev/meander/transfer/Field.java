@@ -15,7 +15,10 @@ public enum Field {
             List.of("geometry", "geom", "thegeom", "wkt", "latlon", "latlng", "latlong", "lonlat", "lnglat", "longlat"),
             List.of("position", "location", "loc", "point", "geopoint", "coordinates", "coords", "georeference")),
     VALUE(List.of("value"), List.of()),
-    VALUE_BASE64(List.of("valuebase64"), List.of());
+    VALUE_BASE64(List.of("valuebase64"), List.of()),
+    /** A JSON object. */
+    FIELDS(List.of("fields"), List.of()),
+    TTL(List.of("ttls"), List.of());
 
     final ImmutableList<String> names;
 

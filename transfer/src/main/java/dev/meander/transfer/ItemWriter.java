@@ -1,13 +1,20 @@
 package dev.meander.transfer;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Maps;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.meander.client.Item;
+import dev.meander.protocol.Attributes;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.NumberOutput;
 
@@ -18,16 +25,17 @@ public interface ItemWriter {
     /** Ends the document and flushes it. Left out after a failure, so that a part of a GeoJSON file does not parse. */
     void finish() throws IOException;
 
-    static ItemWriter of(Format format, OutputStream out) {
+    /** @param withFields whether a table has columns for fields and time left. Without them it refuses items that need them. */
+    static ItemWriter of(Format format, OutputStream out, boolean withFields) {
         return switch (format) {
-            case CSV -> table(',', out);
-            case TSV -> table('\t', out);
+            case CSV -> table(',', out, withFields);
+            case TSV -> table('\t', out, withFields);
             case GEOJSON -> features(out);
             case JSONL -> lines(out);
         };
     }
 
-    private static ItemWriter table(char separator, OutputStream out) {
+    private static ItemWriter table(char separator, OutputStream out, boolean withFields) {
         CsvWriter csv = CsvWriter.builder()
                 .fieldSeparator(separator)
                 .quoteStrategy(new QuoteStrategy() {
@@ -38,16 +46,25 @@ public interface ItemWriter {
                 })
                 .lineDelimiter(LineDelimiter.LF)
                 .build(out);
-        csv.writeRecord("layer", "id", "lat", "lon", "value");
+        List<String> header = List.of("layer", "id", "lat", "lon", "value", "fields", "ttl_s");
+        csv.writeRecord(withFields ? header : header.subList(0, 5));
         return new ItemWriter() {
             @Override
             public void write(Item item) {
-                csv.writeRecord(
+                if (!withFields && (!item.fields().isEmpty() || item.timeLeft() != null)) {
+                    throw new UncheckedIOException(
+                            new IOException(
+                                    "the first item with fields or a time to live was written during the export; run it again"));
+                }
+                List<String> cells = List.of(
                         Guard.add(item.layer(), separator),
                         Guard.add(item.id(), separator),
                         NumberOutput.toString(item.lat(), true),
                         NumberOutput.toString(item.lon(), true),
-                        Guard.add(item.value(), separator));
+                        Guard.add(item.value(), separator),
+                        item.fields().isEmpty() ? "" : JsonReader.JSON.writeValueAsString(plain(item.fields())),
+                        item.timeLeft() == null ? "" : seconds(item.timeLeft()).toPlainString());
+                csv.writeRecord(withFields ? cells : cells.subList(0, 5));
             }
 
             @Override
@@ -114,5 +131,23 @@ public interface ItemWriter {
         } else {
             json.writeStringProperty("value_base64", Base64.getEncoder().encodeToString(item.value()));
         }
+        if (!item.fields().isEmpty()) {
+            json.writePOJOProperty("fields", plain(item.fields()));
+        }
+        if (item.timeLeft() != null) {
+            json.writeNumberProperty("ttl_s", seconds(item.timeLeft()));
+        }
+    }
+
+    private static Map<String, Object> plain(Map<String, Object> fields) {
+        return Maps.transformValues(
+                fields,
+                value -> value instanceof Double number && Attributes.isWhole(number)
+                        ? (Object) number.longValue()
+                        : value);
+    }
+
+    private static BigDecimal seconds(Duration time) {
+        return BigDecimal.valueOf(time.toMillis(), 3);
     }
 }

@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns a column's name, or its number from 1, where the names do not tell; empty for no column
  * @param restAsValue whether the columns that are left over become the value, as a JSON object
  * @param verbatim whether to keep the apostrophes that stop a spreadsheet from running a cell
+ * @param fieldColumns the names of columns that each become a field
  */
 public record ReadOptions(
         @Nullable Format format,
@@ -22,6 +24,17 @@ public record ReadOptions(
         @Nullable String layer,
         Map<Field, String> columns,
         boolean restAsValue,
-        boolean verbatim) {
+        boolean verbatim,
+        List<String> fieldColumns) {
     public static final ReadOptions DEFAULTS = new ReadOptions(null, UTF_8, null, Map.of(), false, false);
+
+    public ReadOptions(
+            @Nullable Format format,
+            Charset encoding,
+            @Nullable String layer,
+            Map<Field, String> columns,
+            boolean restAsValue,
+            boolean verbatim) {
+        this(format, encoding, layer, columns, restAsValue, verbatim, List.of());
+    }
 }

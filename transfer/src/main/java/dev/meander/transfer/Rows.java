@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
+import dev.meander.protocol.Filter;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.EnumMap;
@@ -13,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -47,6 +51,10 @@ final class Rows {
         chosen.putAll(options.columns());
         if (options.layer() != null) {
             chosen.putIfAbsent(Field.LAYER, "");
+        }
+        if (chosen.values().stream().anyMatch(column -> column.equals("fields") || column.startsWith("fields."))) {
+            // Some portals put all of a record under that name.
+            chosen.putIfAbsent(Field.FIELDS, "");
         }
     }
 
@@ -94,13 +102,15 @@ final class Rows {
     }
 
     private void noteLeftOut(Columns columns) {
-        List<String> rest =
-                Arrays.stream(columns.rest).mapToObj(columns.names::get).toList();
+        List<String> rest = Arrays.stream(columns.rest)
+                .mapToObj(columns.names::get)
+                .filter(name -> !options.fieldColumns().contains(name))
+                .toList();
         if (!rest.isEmpty() && !options.restAsValue()) {
             note(
                     rest,
                     () -> "left out: " + Columns.quote(rest)
-                            + "; keep one with --value-column, or all with --rest-as-value");
+                            + "; keep one with --value-column or --field-column, or all with --rest-as-value");
         }
         if (!options.columns().containsKey(Field.LAYER) && rest.stream().anyMatch("layer"::equalsIgnoreCase)) {
             // No limit on notes may hide this one.
@@ -125,7 +135,57 @@ final class Rows {
         }
         String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
-        return new Row(line, layer, id, lat, lon, value, Write.put(layer, id, lat, lon, value));
+        Map<String, Object> fields = fields(columns, cells);
+        Duration ttl = ttl(columns.get(Field.TTL, cells));
+        Write put = Write.put(layer, id, lat, lon, value);
+        put = fields.isEmpty() ? put : put.fields(fields);
+        return new Row(line, layer, id, lat, lon, value, fields, ttl, ttl == null ? put : put.ttl(ttl));
+    }
+
+    private Map<String, Object> fields(Columns columns, List<String> cells) {
+        String object = columns.get(Field.FIELDS, cells);
+        if (object.isBlank() && options.fieldColumns().isEmpty()) {
+            return Map.of();
+        }
+        Map<String, Object> fields = new TreeMap<>();
+        if (!object.isBlank()) {
+            try {
+                if (!(JsonReader.JSON.readValue(object, Object.class) instanceof Map<?, ?> given)) {
+                    return notAnObject();
+                }
+                given.forEach((name, value) -> {
+                    if (value != null) {
+                        fields.put(
+                                (String) name, value instanceof Number number ? (Object) number.doubleValue() : value);
+                    }
+                });
+            } catch (JacksonException e) {
+                return notAnObject();
+            }
+        }
+        for (String name : options.fieldColumns()) {
+            int column = columns.names.indexOf(name);
+            if (column < 0) {
+                note(name, () -> "some or all rows have no column " + Columns.quote(name) + " to make a field of");
+            } else if (column < cells.size() && !cells.get(column).isEmpty()) {
+                fields.put(name, Filter.valueOf(requireDecoded(cells.get(column))));
+            }
+        }
+        return fields;
+    }
+
+    private static <T> T notAnObject() {
+        throw new IllegalArgumentException("fields must be a JSON object; --fields-column '' leaves that column out");
+    }
+
+    private static @Nullable Duration ttl(String cell) {
+        if (cell.isBlank()) {
+            return null;
+        }
+        if (!(Filter.valueOf(cell.strip()) instanceof Double seconds)) {
+            throw new IllegalArgumentException("ttl_s must be a number of seconds, not " + Columns.quote(cell));
+        }
+        return Duration.ofMillis(Math.round(seconds * 1000));
     }
 
     private String name(long line, String cell, boolean guarded) {

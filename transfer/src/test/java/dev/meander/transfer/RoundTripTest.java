@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.Item;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,28 @@ class RoundTripTest {
         assertThat(reading.bad).isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void fieldsAndTimeLeftComeBack(Format format) throws IOException {
+        Map<String, Object> fields = Map.of("n", 80.0, "x", 1e300, "ok", true, "zip", "123", "s", "=1,\"\t\n;=2");
+        List<Item> items = List.of(
+                new Item("l", "a", 1, 2, new byte[0], 0, fields, Duration.ofMillis(1500)),
+                new Item("l", "b", 1, 2, new byte[0], 0));
+        Reading reading = Reading.of("a." + format, export(format, items), ReadOptions.DEFAULTS);
+        assertThat(reading.rows).extracting(Row::item).isEqualTo(items);
+        assertThat(reading.rows).extracting(Row::ttl).containsExactly(Duration.ofMillis(1500), null);
+    }
+
+    @Test
+    void chosenColumnsBecomeFields() throws IOException {
+        ReadOptions options = new ReadOptions(null, UTF_8, null, Map.of(), false, false, List.of("battery", "zip"));
+        Reading reading =
+                Reading.of("a.csv", "id,lat,lon,battery,zip\na,1,2,80,01234\nb,1,2,,true\n".getBytes(UTF_8), options);
+        assertThat(reading.rows)
+                .extracting(Row::fields)
+                .containsExactly(Map.of("battery", 80.0, "zip", "01234"), Map.of("zip", true));
+    }
+
     @Test
     void formulasStayTextAndNumbersStayNumbers() throws IOException {
         List<Item> items = List.of(
@@ -115,7 +139,8 @@ class RoundTripTest {
 
     private static byte[] export(Format format, List<Item> items) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        ItemWriter writer = ItemWriter.of(format, out);
+        ItemWriter writer = ItemWriter.of(
+                format, out, items.stream().anyMatch(item -> !item.fields().isEmpty()));
         items.forEach(writer::write);
         writer.finish();
         return out.toByteArray();
