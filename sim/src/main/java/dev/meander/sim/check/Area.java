@@ -1,5 +1,8 @@
 package dev.meander.sim.check;
 
+import com.google.common.geometry.S2Point;
+import java.util.stream.Stream;
+
 /** The ground that a read covers. Only within a tenth of a millimetre of a rim is either answer right. */
 public sealed interface Area {
     double SLACK_METERS = 1e-4;
@@ -18,6 +21,40 @@ public sealed interface Area {
         @Override
         public boolean mustHold(Point point) {
             return centre.isAt(point.lat(), point.lon()) || centre.metersTo(point) <= meters - SLACK_METERS;
+        }
+    }
+
+    /** Smaller than a hemisphere, with its corners in either order. */
+    record Triangle(Point a, Point b, Point c) implements Area {
+        @Override
+        public boolean mayHold(Point point) {
+            return depthMeters(point) >= -SLACK_METERS;
+        }
+
+        @Override
+        public boolean mustHold(Point point) {
+            return depthMeters(point) >= SLACK_METERS
+                    || Stream.of(a, b, c).anyMatch(corner -> corner.isAt(point.lat(), point.lon()));
+        }
+
+        /** How far the point is on the inner side of the edge that it is least inside of. */
+        private double depthMeters(Point point) {
+            return Math.min(inward(a, b, c, point), Math.min(inward(b, c, a, point), inward(c, a, b, point)));
+        }
+
+        /** Its least height. */
+        public double thicknessMeters() {
+            return Math.min(inward(a, b, c, c), Math.min(inward(b, c, a, a), inward(c, a, b, b)));
+        }
+
+        private static double inward(Point from, Point to, Point opposite, Point point) {
+            return Math.signum(side(from, to, opposite)) * side(from, to, point);
+        }
+
+        private static double side(Point from, Point to, Point point) {
+            S2Point normal = S2Point.normalize(
+                    S2Point.crossProd(from.vector(), to.vector().sub(from.vector())));
+            return normal.dotProd(point.vector().sub(from.vector())) * Point.EARTH_METERS;
         }
     }
 

@@ -3,13 +3,17 @@ package dev.meander.sim.check;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.meander.sim.world.World;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One write, and what has become known of it. Its value starts with its tag, so a read shows which write it saw. */
 public final class Change {
+    /** The names of all fields that are written. */
+    public static final List<String> FIELDS = List.of("n", "s");
+
     public enum Outcome {
         SAVED,
-        /** Refused because its condition did not hold. */
+        /** Refused because its condition did not hold, or it is a patch and found no item. */
         CONFLICT,
         REFUSED,
         /** Also while the call is still running. */
@@ -28,22 +32,14 @@ public final class Change {
             PRESENT,
             VERSION
         }
-
-        boolean holdsAfter(Change state) {
-            return switch (kind) {
-                case NONE -> true;
-                case ABSENT -> state.place == null;
-                case PRESENT -> state.place != null;
-                case VERSION -> state.place != null && state.version == version;
-            };
-        }
     }
 
     public final Name name;
-    /** Null in a delete. */
+    /** Null in a delete, and in a patch that keeps the place. */
     public final @Nullable Point place;
 
     public final Condition condition;
+    public final Details details;
     final int tag;
     final long begin;
     private final int padding;
@@ -54,7 +50,11 @@ public final class Change {
 
     boolean existed;
 
-    Change(int tag, Name name, @Nullable Point place, int padding, Condition condition, long begin) {
+    /** Set by its timeline. */
+    State state = new State();
+
+    Change(int tag, Name name, @Nullable Point place, int padding, Condition condition, Details details, long begin) {
+        this.details = details;
         this.tag = tag;
         this.name = name;
         this.place = place;
@@ -71,6 +71,40 @@ public final class Change {
         return outcome;
     }
 
+    public boolean isDelete() {
+        return place == null && details.patch() == null;
+    }
+
+    /** Whether its outcome is unknown and no read has placed it among the others. */
+    boolean isHidden() {
+        return outcome == Outcome.UNKNOWN && version == 0;
+    }
+
+    /** Whether it may be allowed after that one, if the item was there then, or was not. */
+    boolean mayFollow(Change last, boolean present) {
+        if (!(present ? last.state.mayExist() : last.state.mayBeAbsent())) {
+            return false;
+        }
+        return present ? isAllowedBy(last) && last.state.mayMeet(details.where()) : !needsItem();
+    }
+
+    boolean mayBeRuledOutBy(Change last) {
+        return (last.state.mayBeAbsent() && needsItem())
+                || (last.state.mayExist() && !(isAllowedBy(last) && last.state.mustMeet(details.where())));
+    }
+
+    private boolean isAllowedBy(Change present) {
+        return condition.kind != Condition.Kind.ABSENT
+                && (condition.kind != Condition.Kind.VERSION || present.version == condition.version);
+    }
+
+    private boolean needsItem() {
+        return condition.kind == Condition.Kind.PRESENT
+                || condition.kind == Condition.Kind.VERSION
+                || !details.where().isEmpty()
+                || (details.patch() != null && !details.patch().inserts());
+    }
+
     boolean saved() {
         return outcome == Outcome.SAVED;
     }
@@ -81,7 +115,10 @@ public final class Change {
 
     @Override
     public String toString() {
-        return "#" + tag + (place == null ? " delete" : " put " + place + " cell " + Long.toHexString(place.cell()))
+        return "#" + tag + (details.equals(Details.NONE) ? "" : " " + details)
+                + (isDelete()
+                        ? " delete"
+                        : place == null ? "" : " put " + place + " cell " + Long.toHexString(place.cell()))
                 + (condition.equals(Condition.NONE) ? "" : " if " + condition.kind + " " + condition.version)
                 + " from " + World.format(begin) + " to " + (end == Long.MAX_VALUE ? "?" : World.format(end))
                 + " " + outcome + " version " + version + (existed ? " existed" : "");

@@ -16,7 +16,12 @@ public final class History {
     private int lastTag;
 
     public Change begin(Name name, @Nullable Point place, int padding, Change.Condition condition, long now) {
-        Change change = new Change(++lastTag, name, place, padding, condition, now);
+        return begin(name, place, padding, condition, Details.NONE, now);
+    }
+
+    public Change begin(
+            Name name, @Nullable Point place, int padding, Change.Condition condition, Details details, long now) {
+        Change change = new Change(++lastTag, name, place, padding, condition, details, now);
         items.computeIfAbsent(name, Timeline::new).add(change);
         return change;
     }
@@ -42,6 +47,7 @@ public final class History {
      * @throws Violation at the first broken promise
      */
     public long check() {
+        items.values().forEach(Timeline::resolve);
         // A write of unknown outcome gets its place in the item's order from any read that saw it, however late.
         for (Read read : reads) {
             for (Hit hit : read.hits()) {
@@ -52,6 +58,7 @@ public final class History {
                 timeline.observe(hit.item(), read);
             }
         }
+        items.values().forEach(Timeline::resolve);
         items.values().forEach(WriteCheck::check);
         return reads.stream()
                 .mapToLong(read -> new ReadCheck(read, items).check())

@@ -1,7 +1,9 @@
 package dev.meander.sim.check;
 
 import dev.meander.client.Hit;
+import dev.meander.client.Item;
 import dev.meander.sim.world.World;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,33 @@ public record Read(Question question, String client, long begin, long end, List<
     }
 
     /**
+     * @param from the centre of a search that is no circle
+     * @param after the end of the page before
+     */
+    public record Terms(
+            List<Clause> where,
+            @Nullable Point from,
+            @Nullable PageEnd after) {
+        public static final Terms NONE = new Terms(List.of(), null, null);
+    }
+
+    /** A page's cursor, and the last of its items by distance and key. */
+    public record PageEnd(String cursor, Point place, Name name) {
+        public static PageEnd of(String cursor, List<Hit> hits) {
+            Item last = hits.stream()
+                    .max(Comparator.comparingDouble(Hit::distanceMeters)
+                            .thenComparing(hit -> Name.of(hit.item())
+                                    .stored()
+                                    .groundKey(new Point(
+                                                    hit.item().lat(), hit.item().lon())
+                                            .cell())))
+                    .orElseThrow()
+                    .item();
+            return new PageEnd(cursor, new Point(last.lat(), last.lon()), Name.of(last));
+        }
+    }
+
+    /**
      * What was asked.
      *
      * @param layers none means all
@@ -35,7 +64,29 @@ public record Read(Question question, String client, long begin, long end, List<
             @Nullable Name only,
             int limit,
             boolean sorted,
-            boolean values) {
+            boolean values,
+            Terms terms) {
+        public Question(
+                Kind kind,
+                Area area,
+                List<String> layers,
+                @Nullable Name only,
+                int limit,
+                boolean sorted,
+                boolean values) {
+            this(kind, area, layers, only, limit, sorted, values, Terms.NONE);
+        }
+
+        public Question with(Terms other) {
+            return new Question(kind, area, layers, only, limit, sorted, values, other);
+        }
+
+        /** Where distances are measured from, if the checker knows. */
+        @Nullable
+        Point centre() {
+            return area instanceof Area.Circle circle ? circle.centre() : terms.from();
+        }
+
         public static Question search(Area area) {
             return new Question(Kind.SEARCH, area, List.of(), null, 0, false, true);
         }
@@ -49,7 +100,7 @@ public record Read(Question question, String client, long begin, long end, List<
         }
 
         public Question as(Kind other) {
-            return new Question(other, area, layers, only, limit, sorted, values);
+            return new Question(other, area, layers, only, limit, sorted, values, terms);
         }
 
         boolean concerns(Name name) {

@@ -2,11 +2,11 @@ package dev.meander.sim.check;
 
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
-import dev.meander.sim.check.Area.Circle;
 import dev.meander.sim.world.Violation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Holds one read to the promises. Each item may be in the state left by its last write acknowledged before the read
@@ -61,22 +61,46 @@ final class ReadCheck {
     }
 
     private void checkCopy(Timeline timeline, List<Change> states, Item item) {
-        Change source = states.stream()
-                .filter(state -> Timeline.isCopy(item, state, question.values()))
-                .findAny()
-                .orElseThrow(() -> timeline.violation("stale item", item + " came back: " + read));
-        if (!mayMatch(source)) {
+        if (states.stream().noneMatch(state -> Timeline.isCopy(item, state, question.values()))) {
+            throw timeline.violation("stale item", item + " came back: " + read);
+        }
+        boolean meets = question.terms().where().stream()
+                .allMatch(
+                        clause -> clause.holds(Optional.ofNullable(item.fields().get(clause.field()))));
+        if (!meets || !mayCount(Name.of(item), new Point(item.lat(), item.lon()))) {
             throw timeline.violation("nothing outside", item + " came back: " + read);
         }
     }
 
-    private boolean mayMatch(Change state) {
-        return state.place != null && question.area().mayHold(state.place);
+    private boolean mayMatch(Change change) {
+        return change.state.mayMeet(question.terms().where())
+                && change.state.places.stream().anyMatch(place -> mayCount(change.name, place));
     }
 
-    private boolean mustMatch(Change state) {
-        Point place = state.place;
-        if (place == null || !question.area().mustHold(place)) {
+    private boolean mustMatch(Change change) {
+        return !change.state.mayBeAbsent()
+                && change.state.mustMeet(question.terms().where())
+                && change.state.places.stream().allMatch(place -> mustCount(change.name, place));
+    }
+
+    private boolean mayCount(Name name, Point place) {
+        return question.area().mayHold(place) && isAfter(name, place, -Area.SLACK_METERS);
+    }
+
+    /** Whether it belongs after the page before, by at least this margin unless it is on that page's last position. */
+    private boolean isAfter(Name name, Point place, double marginMeters) {
+        Read.PageEnd end = question.terms().after();
+        Point centre = question.centre();
+        if (end == null || centre == null) {
+            return true;
+        }
+        return place.isAt(end.place().lat(), end.place().lon())
+                ? name.stored().hash() > end.name().stored().hash()
+                : centre.metersTo(place) > centre.metersTo(end.place()) + marginMeters;
+    }
+
+    private boolean mustCount(Name name, Point place) {
+        if (!question.area().mustHold(place) || !isAfter(name, place, Area.SLACK_METERS)) {
             return false;
         }
         if (question.limit() == 0 || read.hits().size() < question.limit()) {
@@ -85,14 +109,14 @@ final class ReadCheck {
         Hit last = read.hits().getLast();
         if (place.isAt(last.item().lat(), last.item().lon())) {
             // A limit that cuts through a pile takes the lowest keys, whatever the ranges.
-            long hash = state.name.stored().hash();
+            long hash = name.stored().hash();
             return read.hits().stream()
                     .map(Hit::item)
                     .anyMatch(chosen -> place.isAt(chosen.lat(), chosen.lon())
                             && hash < Name.of(chosen).stored().hash());
         }
-        return question.area() instanceof Circle circle
-                && circle.centre().metersTo(place) < last.distanceMeters() - Area.SLACK_METERS;
+        Point centre = question.centre();
+        return centre != null && centre.metersTo(place) < last.distanceMeters() - Area.SLACK_METERS;
     }
 
     private void checkDistances() {
@@ -101,9 +125,10 @@ final class ReadCheck {
         }
         Hit previous = null;
         for (Hit hit : read.hits()) {
-            if (question.area() instanceof Circle circle) {
-                double meters = circle.centre()
-                        .metersTo(new Point(hit.item().lat(), hit.item().lon()));
+            Point centre = question.centre();
+            if (centre != null) {
+                double meters =
+                        centre.metersTo(new Point(hit.item().lat(), hit.item().lon()));
                 if (!(Math.abs(meters - hit.distanceMeters()) <= Area.SLACK_METERS)) {
                     throw new Violation("wrong distance", hit + " is at " + meters + " m: " + read);
                 }

@@ -5,8 +5,9 @@ import static java.util.stream.Collectors.joining;
 import dev.meander.client.Item;
 import dev.meander.sim.world.Violation;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The writes of one item in the order in which they began, after a delete that stands for the empty store. */
 final class Timeline {
@@ -15,7 +16,7 @@ final class Timeline {
 
     Timeline(Name name) {
         this.name = name;
-        Change nothing = new Change(0, name, null, 0, Change.Condition.NONE, -2);
+        Change nothing = new Change(0, name, null, 0, Change.Condition.NONE, Details.NONE, -2);
         nothing.end = -1;
         nothing.outcome = Change.Outcome.SAVED;
         changes.add(nothing);
@@ -30,17 +31,59 @@ final class Timeline {
         if (!read.question().values()) {
             return;
         }
-        Change source = changes.stream()
-                .filter(change -> isCopy(item, change, true))
-                .findAny()
-                .orElseThrow(() -> violation("never written", item + " came back: " + read));
-        if (source.refused()) {
-            throw violation("refused write shows", item + " came back: " + read);
+        List<Change> like = changes.stream()
+                .filter(change -> change.state.mayBe(item, true))
+                .toList();
+        List<Change> sources = like.stream()
+                .filter(change -> !change.refused() && change.version == item.version())
+                .toList();
+        sources = sources.isEmpty() ? like.stream().filter(Change::isHidden).toList() : sources;
+        if (sources.isEmpty()) {
+            String rule = like.isEmpty()
+                    ? "never written"
+                    : like.stream().allMatch(Change::refused) ? "refused write shows" : "write applied twice";
+            throw violation(rule, item + " came back: " + read);
         }
-        if (source.version != 0 && source.version != item.version()) {
-            throw violation("write applied twice", "#" + source.tag + " also came back as " + item + ": " + read);
+        if (sources.size() == 1) {
+            sources.getFirst().version = item.version();
         }
-        source.version = item.version();
+    }
+
+    /** Works out the state after each write, from what is known of their order. */
+    void resolve() {
+        List<Change> known = changes.stream()
+                .filter(change -> change.version != 0)
+                .sorted(Comparator.comparingLong(change -> change.version))
+                .toList();
+        List<State> any = new ArrayList<>();
+        for (Change change : changes) {
+            change.state = State.after(change, List.of());
+            if (!change.refused()) {
+                any.add(change.state);
+            }
+        }
+        // A patch that is not placed may have followed anything. That takes in whatever other patches would add.
+        for (Change change : changes) {
+            if (change.details.patch() != null && change.version == 0) {
+                change.state = State.after(change, any);
+            }
+        }
+        Change previous = changes.getFirst();
+        for (Change change : known) {
+            if (change.details.patch() != null) {
+                change.state = State.after(
+                        change,
+                        predecessors(previous, change).map(each -> each.state).toList());
+            }
+            previous = change;
+        }
+    }
+
+    /** The one before it by version, and those that nobody saw and that may have come between the two. */
+    Stream<Change> predecessors(Change previous, Change change) {
+        long end = change.saved() ? change.end : Long.MAX_VALUE;
+        return Stream.concat(
+                Stream.of(previous), changes.stream().filter(hidden -> hidden.isHidden() && hidden.begin <= end));
     }
 
     /** The writes that a read between these times may take for the item's last. */
@@ -64,14 +107,8 @@ final class Timeline {
         return visible;
     }
 
-    /** Without values, only the place and the version tell writes apart. */
     static boolean isCopy(Item item, Change change, boolean values) {
-        if (change.place == null || !change.place.isAt(item.lat(), item.lon())) {
-            return false;
-        }
-        return values
-                ? Arrays.equals(item.value(), change.value())
-                : item.value().length == 0 && (change.version == 0 || change.version == item.version());
+        return change.state.mayBe(item, values) && (change.version == 0 || change.version == item.version());
     }
 
     Violation violation(String rule, String details) {

@@ -1,6 +1,5 @@
 package dev.meander.sim.check;
 
-import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Change.Outcome;
 import java.util.Comparator;
 import java.util.List;
@@ -29,19 +28,11 @@ final class WriteCheck {
         item.changes.stream().skip(1).forEach(change -> checkWithoutEffect(item, change));
     }
 
-    /** A write that nobody saw and whose outcome is unknown may have come between the two. */
     private static boolean follows(Timeline item, Change previous, Change change) {
-        long end = change.saved() ? change.end : Long.MAX_VALUE;
-        return fits(previous, change)
-                || item.changes.stream()
-                        .anyMatch(hidden -> hidden.outcome == Outcome.UNKNOWN
-                                && hidden.version == 0
-                                && hidden.begin <= end
-                                && fits(hidden, change));
-    }
-
-    private static boolean fits(Change state, Change next) {
-        return next.condition.holdsAfter(state) && (!next.saved() || next.existed == (state.place != null));
+        return item.predecessors(previous, change)
+                .anyMatch(last -> change.saved()
+                        ? change.mayFollow(last, change.existed)
+                        : change.mayFollow(last, true) || change.mayFollow(last, false));
     }
 
     /** A conflict, or a delete that found nothing, is a read. */
@@ -50,12 +41,13 @@ final class WriteCheck {
         if (!conflict && !(change.saved() && change.version == 0)) {
             return;
         }
-        if (!conflict && (change.place != null || change.existed)) {
+        if (!conflict && (!change.isDelete() || change.existed)) {
             throw item.violation("versions must rise", "#" + change.tag + " was saved without a version");
         }
-        Condition missed = conflict ? change.condition : Condition.PRESENT;
+
         if (item.visible(change.begin, change.end).stream()
-                .allMatch(state -> state == change || missed.holdsAfter(state))) {
+                .noneMatch(last ->
+                        last != change && (conflict ? change.mayBeRuledOutBy(last) : last.state.mayBeAbsent()))) {
             throw item.violation("writes in order", "nothing explains the outcome of #" + change.tag);
         }
     }

@@ -92,7 +92,11 @@ public final class Aftermath {
     private Set<Item> items(SimClient client, Question question) {
         SimClient.Result result = client.readNow(question);
         served(client, result.error());
-        return result.hits().stream().map(Hit::item).collect(Collectors.toSet());
+        // Items that expire may do so between two reads.
+        return result.hits().stream()
+                .map(Hit::item)
+                .filter(item -> item.timeLeft() == null)
+                .collect(Collectors.toSet());
     }
 
     private void served(SimClient client, @Nullable MeanderException error) {

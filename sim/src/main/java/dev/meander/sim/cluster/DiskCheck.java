@@ -28,7 +28,7 @@ final class DiskCheck {
 
     private record Row(ItemName name, Key key) {}
 
-    private record Whereabouts(long cell, long version) {}
+    private record Whereabouts(long cell, long version, long deadline) {}
 
     private final SimCluster cluster;
 
@@ -126,7 +126,7 @@ final class DiskCheck {
                     .filter(receipt -> receipt.version() > forgotten)
                     .toList();
             if (home.exists() || !live.isEmpty()) {
-                rows.put(row, new HomeRow(home.cell(), home.exists() ? home.version() : 0, live));
+                rows.put(row, new HomeRow(home.cell(), home.exists() ? home.version() : 0, home.deadline(), live));
             }
         });
         return rows;
@@ -135,10 +135,12 @@ final class DiskCheck {
     /** Null for a note, or the home row of a deleted item. */
     private static @Nullable Whereabouts whereabouts(Row row, Object content) {
         if (content instanceof HomeRow home) {
-            return home.exists() ? new Whereabouts(home.cell(), home.version()) : null;
+            return home.exists() ? new Whereabouts(home.cell(), home.version(), home.deadline()) : null;
         }
         byte[] bytes = ((ByteString) content).toByteArray();
-        return GroundRows.isItem(row.name.bytes()) ? new Whereabouts(row.key.cell(), Rows.version(bytes, 0)) : null;
+        return GroundRows.isItem(row.name.bytes())
+                ? new Whereabouts(row.key.cell(), Rows.version(bytes, 0), GroundRows.deadline(bytes))
+                : null;
     }
 
     /** Empty if the id is not that of a range on this disk. */

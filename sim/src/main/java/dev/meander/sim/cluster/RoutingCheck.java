@@ -3,10 +3,8 @@ package dev.meander.sim.cluster;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
-import dev.meander.geo.Area;
-import dev.meander.geo.Box;
-import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Areas;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.world.Computer;
@@ -14,10 +12,8 @@ import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
-import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
-import dev.meander.wire.WireBox;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +67,7 @@ public final class RoutingCheck {
 
     private void sent(Computer to, Message message) {
         switch (message.getBodyCase()) {
-            case QUERY -> expect(to, area(message.getQuery())::meets, message);
+            case QUERY -> expect(to, Areas.read(message.getQuery())::meets, message);
             case FETCH -> {
                 for (Place place : message.getFetch().getPlacesList()) {
                     expect(
@@ -111,12 +107,5 @@ public final class RoutingCheck {
         if (spans.keySet().stream().noneMatch(needed)) {
             throw new Violation("only the servers needed", server + " was asked " + request + cluster.describe());
         }
-    }
-
-    private static Area area(QueryRequest query) {
-        WireBox box = query.getBox();
-        return query.hasBox()
-                ? new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast())
-                : new Circle(query.getLat(), query.getLon(), query.getRadiusM());
     }
 }

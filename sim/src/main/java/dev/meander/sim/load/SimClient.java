@@ -2,6 +2,7 @@ package dev.meander.sim.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.meander.client.Answer;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ClientOptions;
@@ -13,8 +14,11 @@ import dev.meander.client.Outcome;
 import dev.meander.client.Pages;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
+import dev.meander.geo.Position;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
+import dev.meander.sim.check.Clause;
+import dev.meander.sim.check.Details;
 import dev.meander.sim.check.History;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
@@ -25,27 +29,38 @@ import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped client in a process of its own, with every call written into the history. */
 public final class SimClient {
-    /** A write to be made; without a place, a delete. */
-    public record Edit(Name name, @Nullable Point place, int padding, Change.Condition condition) {
+    /** A write to be made; without a place or a patch, a delete. */
+    public record Edit(Name name, @Nullable Point place, int padding, Change.Condition condition, Details details) {
+        public Edit(Name name, @Nullable Point place, int padding, Change.Condition condition) {
+            this(name, place, padding, condition, Details.NONE);
+        }
+
         public static Edit put(Name name, Point place) {
             return new Edit(name, place, 0, Change.Condition.NONE);
         }
     }
 
     /** How a read ended. It is {@code excused} if it failed, saying so, for having run nearly as long as notes last. */
-    public record Result(List<Hit> hits, @Nullable MeanderException error, boolean excused) {}
+    public record Result(
+            List<Hit> hits,
+            @Nullable MeanderException error,
+            boolean excused,
+            @Nullable String next) {}
 
     /** How a stream is consumed: the wait after each page, and the chance of stopping there. */
     public record Pace(long waitNanos, double quitting) {
@@ -89,7 +104,8 @@ public final class SimClient {
     public void write(List<Edit> edits, Consumer<List<Outcome>> done) {
         begin(() -> {
             List<Change> changes = edits.stream()
-                    .map(edit -> history.begin(edit.name, edit.place, edit.padding, edit.condition, world.now()))
+                    .map(edit -> history.begin(
+                            edit.name, edit.place, edit.padding, edit.condition, edit.details, world.now()))
                     .toList();
             changes.forEach(change -> world.trace(() -> computer + " begins " + change.name + " " + change));
             List<Write> writes = changes.stream().map(SimClient::toWrite).toList();
@@ -115,7 +131,11 @@ public final class SimClient {
             Reading reading = new Reading(question, pace, done);
             world.trace(() -> computer + " begins " + question);
             switch (question.kind()) {
-                case SEARCH -> reading.once(client.search(toSearch(question)), this::hits);
+                case SEARCH ->
+                    reading.once(client.search(toSearch(question)), answer -> {
+                        reading.next = answer.next().orElse(null);
+                        return hits(answer);
+                    });
                 case STREAM -> reading.pages(client.stream(toSearch(question)), Answer::hits);
                 case EXPORT -> reading.pages(client.export(question.layers()), SimClient::withoutDistance);
                 case COUNT -> await(client.count(toSearch(question)), reading::counted);
@@ -164,7 +184,7 @@ public final class SimClient {
         Change.Outcome kind = error == null
                 ? Change.Outcome.SAVED
                 : switch (error.code()) {
-                    case CONFLICT -> Change.Outcome.CONFLICT;
+                    case CONFLICT, NOT_FOUND -> Change.Outcome.CONFLICT;
                     case OUTCOME_UNKNOWN -> Change.Outcome.UNKNOWN;
                     default -> Change.Outcome.REFUSED;
                 };
@@ -201,6 +221,9 @@ public final class SimClient {
         final Consumer<Result> done;
         final long begin = world.now();
         final List<Hit> hits = new ArrayList<>();
+
+        @Nullable
+        String next;
 
         Reading(Question question, Pace pace, Consumer<Result> done) {
             this.question = question;
@@ -253,7 +276,7 @@ public final class SimClient {
             if (error != null && !excused) {
                 failed(error);
             }
-            done.accept(new Result(hits, error, excused));
+            done.accept(new Result(hits, error, excused, next));
         }
     }
 
@@ -263,9 +286,10 @@ public final class SimClient {
 
     private static Write toWrite(Change change) {
         Name name = change.name;
-        Write write = change.place == null
-                ? Write.delete(name.layer(), name.id())
-                : Write.put(name.layer(), name.id(), change.place.lat(), change.place.lon(), change.value());
+        Write write = change.isDelete() ? Write.delete(name.layer(), name.id()) : toPutOrPatch(change);
+        for (Clause clause : change.details.where()) {
+            write = write.where(clause.field(), clause.operator(), clause.value());
+        }
         return switch (change.condition.kind()) {
             case NONE -> write;
             case ABSENT -> write.ifAbsent();
@@ -274,13 +298,39 @@ public final class SimClient {
         };
     }
 
+    private static Write toPutOrPatch(Change change) {
+        Name name = change.name;
+        Details.Patch patch = change.details.patch();
+        Write write = patch == null
+                ? Write.put(name.layer(), name.id(), 0, 0, new byte[0])
+                : Write.patch(name.layer(), name.id());
+        write = change.place == null ? write : write.at(change.place.lat(), change.place.lon());
+        write = patch != null && patch.keepsValue() ? write : write.value(change.value());
+        write = patch != null && patch.inserts() ? write.orInsert() : write;
+        write = write.fields(Maps.<String, Optional<Object>, @Nullable Object>transformValues(
+                change.details.fields(), field -> field.orElse(null)));
+        return change.details.ttlMillis() == 0 ? write : write.ttl(Duration.ofMillis(change.details.ttlMillis()));
+    }
+
     private static Search toSearch(Question question) {
         Search search = switch (question.area()) {
             case Area.Circle(Point centre, double meters) -> Search.circle(centre.lat(), centre.lon(), meters);
+            case Area.Triangle(Point a, Point b, Point c) ->
+                Search.polygon(List.of(Stream.of(a, b, c)
+                        .map(corner -> new Position(corner.lat(), corner.lon()))
+                        .toList()));
             case Area.Box box -> Search.box(box.south(), box.west(), box.north(), box.east());
         };
         search = search.layers(question.layers());
         search = question.limit() > 0 ? search.nearest(question.limit()) : search;
+        Read.Terms terms = question.terms();
+        for (Clause clause : terms.where()) {
+            search = search.where(clause.toString());
+        }
+        search = terms.from() == null
+                ? search
+                : search.from(terms.from().lat(), terms.from().lon());
+        search = terms.after() == null ? search : search.after(terms.after().cursor());
         search = question.sorted() ? search.sorted() : search;
         return question.values() ? search : search.withoutValues();
     }

@@ -71,6 +71,12 @@ public final class Town {
         return new Area.Box(Math.min(a.lat(), b.lat()), a.lon(), Math.max(a.lat(), b.lat()), b.lon());
     }
 
+    /** A triangle with its corners on places, or a box if those are nearly in line. */
+    public Area shape() {
+        Area.Triangle triangle = new Area.Triangle(place(), anywhere(), place());
+        return triangle.thicknessMeters() > meters / 100 ? triangle : box();
+    }
+
     private Point anywhere() {
         S2Point offset = new S2Point(
                 world.random().nextDouble(-1, 1),

@@ -5,11 +5,16 @@ import static dev.meander.sim.world.World.MILLIS;
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Clause;
+import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
+import dev.meander.sim.check.Read.PageEnd;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.check.Read.Terms;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.world.World;
@@ -17,11 +22,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Random traffic in a few towns. Settlers are written once. Bouncers move about one town and are never deleted, so
- * every search of the whole town must find them, whatever is in flight. Drifters get every kind of write.
+ * every search of the whole town must find them, whatever is in flight. Drifters get every kind of write, with conditions and deadlines. Most items have fields, which half of the searches filter on.
  */
 public final class Workload {
     private static final List<String> LAYERS = List.of("bikes", "shops", "é");
@@ -100,7 +107,7 @@ public final class Workload {
     }
 
     private void write(SimClient client) {
-        List<Edit> edits = Stream.generate(() -> world.chance(0.6) ? move(world.pick(bouncers)) : drift())
+        List<Edit> edits = Stream.generate(() -> world.chance(0.6) ? bounce() : drift())
                 .limit(world.chance(0.1) ? world.between(2, 8) : 1)
                 .toList();
         client.write(edits, outcomes -> {
@@ -119,7 +126,46 @@ public final class Workload {
     }
 
     private Edit move(Resident resident) {
-        return new Edit(resident.name, resident.town.place(), padding(), Condition.NONE);
+        return new Edit(
+                resident.name,
+                resident.town.place(),
+                padding(),
+                Condition.NONE,
+                new Details(null, fields(0.8, 0), 0, List.of()));
+    }
+
+    private Edit bounce() {
+        Resident bouncer = world.pick(bouncers);
+        return world.chance(0.6) ? move(bouncer) : patch(bouncer.name, bouncer.town, Condition.NONE, 0, List.of());
+    }
+
+    private Edit patch(Name name, Town town, Condition condition, long ttlMillis, List<Clause> where) {
+        Point place = world.chance(0.75) ? town.place() : null;
+        Details.Patch patch = new Details.Patch(world.chance(0.7), place != null && world.chance(0.3));
+        return new Edit(name, place, padding(), condition, new Details(patch, fields(0.25, 0.2), ttlMillis, where));
+    }
+
+    private Map<String, Optional<Object>> fields(double share, double removedShare) {
+        Map<String, Optional<Object>> fields = new TreeMap<>();
+        for (String name : Change.FIELDS) {
+            if (world.chance(share)) {
+                fields.put(name, world.chance(removedShare) ? Optional.empty() : Optional.of(valueOf(name)));
+            }
+        }
+        return fields;
+    }
+
+    private Object valueOf(String field) {
+        return field.equals("n") && world.chance(0.95)
+                ? (Object) (double) world.between(0, 9)
+                : world.pick(List.of("free", "taken"));
+    }
+
+    private List<Clause> where(double share) {
+        return Change.FIELDS.stream()
+                .filter(field -> world.chance(share))
+                .map(field -> new Clause(field, world.pick(List.of("=", "!=", "<", "<=", ">", ">=")), valueOf(field)))
+                .toList();
     }
 
     private Edit drift() {
@@ -130,7 +176,19 @@ public final class Workload {
             case 2, 3 -> new Condition(Condition.Kind.VERSION, versions.getOrDefault(name, 1L));
             default -> Condition.NONE;
         };
-        return new Edit(name, world.chance(0.25) ? null : world.pick(towns).place(), padding(), condition);
+        long ttlMillis = world.chance(0.15) ? world.between(1, 3000) : 0;
+        List<Clause> where = where(0.15);
+        if (world.chance(0.3)) {
+            return patch(name, world.pick(towns), condition, ttlMillis, where);
+        }
+        return world.chance(0.25)
+                ? new Edit(name, null, 0, condition, new Details(null, Map.of(), 0, where))
+                : new Edit(
+                        name,
+                        world.pick(towns).place(),
+                        padding(),
+                        condition,
+                        new Details(null, fields(0.8, 0), ttlMillis, where));
     }
 
     private int padding() {
@@ -139,9 +197,27 @@ public final class Workload {
 
     private void read(SimClient client) {
         Pace pace = world.chance(0.5) ? Pace.EAGER : new Pace(world.between(MILLIS, 400 * MILLIS), 0.01);
-        Question question = question();
+        read(client, question(), pace);
+    }
+
+    private void read(SimClient client, Question question, Pace pace) {
         boolean paged = question.kind() == Kind.STREAM || question.kind() == Kind.EXPORT;
-        client.read(question, paged ? pace : Pace.EAGER, result -> rest(() -> read(client)));
+        client.read(
+                question,
+                paged ? pace : Pace.EAGER,
+                result -> rest(() -> {
+                    if (result.next() == null || world.chance(0.5)) {
+                        read(client);
+                        return;
+                    }
+                    Terms terms = question.terms();
+                    world.count("read.next-page");
+                    read(
+                            client,
+                            question.with(
+                                    new Terms(terms.where(), terms.from(), PageEnd.of(result.next(), result.hits()))),
+                            pace);
+                }));
     }
 
     private Question question() {
@@ -150,17 +226,19 @@ public final class Workload {
                 ? List.of()
                 : LAYERS.stream().filter(layer -> world.chance(0.5)).toList();
         boolean values = world.chance(0.85);
-        Area area = world.chance(0.15) ? town.box() : town.circle();
+        Area area = world.chance(0.12) ? town.box() : world.chance(0.12) ? town.shape() : town.circle();
+        Terms terms = new Terms(where(0.3), area instanceof Area.Circle ? null : town.place(), null);
         int roll = world.random().nextInt(100);
         if (roll < 10) {
             return Question.get(world.pick(world.chance(0.5) ? bouncers : drifters).name);
         } else if (roll < 13) {
             return Question.export(layers);
         } else if (roll < 18) {
-            return new Question(Kind.COUNT, area, layers, null, 0, false, values);
+            return new Question(Kind.COUNT, area, layers, null, 0, false, values, terms);
         } else if (roll < 45) {
-            return new Question(Kind.SEARCH, town.circle(), layers, null, (int) world.between(1, 60), true, values);
+            return new Question(Kind.SEARCH, area, layers, null, (int) world.between(1, 60), true, values, terms);
         }
-        return new Question(roll < 65 ? Kind.STREAM : Kind.SEARCH, area, layers, null, 0, world.chance(0.15), values);
+        return new Question(
+                roll < 65 ? Kind.STREAM : Kind.SEARCH, area, layers, null, 0, world.chance(0.15), values, terms);
     }
 }

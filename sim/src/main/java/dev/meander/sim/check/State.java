@@ -1,0 +1,106 @@
+package dev.meander.sim.check;
+
+import dev.meander.client.Item;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * What an item may be like after one write. A put leaves no doubt. A patch builds on the write before it, and where
+ * writes of unknown outcome may have come between, each part of the item has several possible values.
+ */
+final class State {
+    private boolean deleted;
+
+    /** None after a delete. */
+    final Set<Point> places = new HashSet<>();
+
+    /** The writes whose values it may have; empty for no value. */
+    private final Set<Optional<Change>> values = new HashSet<>();
+
+    /** By name; empty where it may lack the field. */
+    private final Map<String, Set<Optional<Object>>> fields = new HashMap<>();
+
+    /** Whether it may have a deadline, and whether it may have none. The clocks may be anything, so a deadline may pass at once. */
+    private final Set<Boolean> expires = new HashSet<>();
+
+    /** The state after the change, if it comes right after any of those states. */
+    static State after(Change change, List<State> before) {
+        State state = new State();
+        state.deleted = change.isDelete();
+        Details.Patch patch = change.details.patch();
+        List<State> kept = patch == null ? List.of() : before;
+        boolean anew = patch == null || (patch.inserts() && before.stream().anyMatch(State::mayBeAbsent));
+        if (change.place != null) {
+            state.places.add(change.place);
+        } else {
+            kept.forEach(old -> state.places.addAll(old.places));
+        }
+        if (patch == null || !patch.keepsValue()) {
+            state.values.add(Optional.of(change));
+        } else {
+            inherit(state.values, kept, old -> old.values, anew, Optional.empty());
+        }
+        if (change.details.ttlMillis() > 0) {
+            state.expires.add(true);
+        } else {
+            inherit(state.expires, kept, old -> old.expires, anew, false);
+        }
+        for (String name : Change.FIELDS) {
+            Set<Optional<Object>> held = state.field(name);
+            Optional<Object> given = change.details.fields().get(name);
+            if (change.details.fields().containsKey(name)) {
+                held.add(given);
+            } else {
+                inherit(held, kept, old -> old.field(name), anew, Optional.empty());
+            }
+        }
+        return state;
+    }
+
+    boolean mayBeAbsent() {
+        return deleted || expires.contains(true);
+    }
+
+    boolean mayExist() {
+        return !places.isEmpty();
+    }
+
+    boolean mayMeet(List<Clause> where) {
+        return where.stream().allMatch(clause -> field(clause.field()).stream().anyMatch(clause::holds));
+    }
+
+    boolean mustMeet(List<Clause> where) {
+        return where.stream().allMatch(clause -> field(clause.field()).stream().allMatch(clause::holds));
+    }
+
+    boolean mayBe(Item item, boolean withValue) {
+        return places.stream().anyMatch(place -> place.isAt(item.lat(), item.lon()))
+                && (withValue
+                        ? values.stream()
+                                .anyMatch(source -> Arrays.equals(
+                                        item.value(), source.map(Change::value).orElse(new byte[0])))
+                        : item.value().length == 0)
+                && expires.contains(item.timeLeft() != null)
+                && Change.FIELDS.containsAll(item.fields().keySet())
+                && Change.FIELDS.stream()
+                        .allMatch(name -> field(name)
+                                .contains(Optional.ofNullable(item.fields().get(name))));
+    }
+
+    private Set<Optional<Object>> field(String name) {
+        return fields.computeIfAbsent(name, _ -> new HashSet<>());
+    }
+
+    private static <T> void inherit(Set<T> part, List<State> kept, Function<State, Set<T>> of, boolean anew, T fresh) {
+        kept.stream().filter(old -> !old.deleted).forEach(old -> part.addAll(of.apply(old)));
+        if (anew) {
+            part.add(fresh);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Details.Patch;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpiryScenarioTest {
+    private static final long DAY = 24 * 3600 * SECONDS;
+
+    /** The wrong clocks are those of the item's home's leader, of the control range's leader, and of the client. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, -1", "3, 1", "4, -1"})
+    void aMinorityOfWrongClocksMakesItNeitherEarlyNorLate(long seed, int direction) {
+        Stage stage = new Stage(seed, 5, Map.of());
+        write(stage, 0, null, 12);
+        write(stage, 1, null, 12);
+        Stream.of(
+                        stage.leader(bike(0).stored().homeKey()).computer,
+                        stage.leader(Key.CONTROL).computer,
+                        stage.client.computer)
+                .distinct()
+                .forEach(computer -> computer.jumpWallClock(direction * DAY));
+        stage.world.runFor(2 * SECONDS);
+        write(stage, 1, null, 10);
+        assertThat(items(stage))
+                .hasSize(2)
+                .allSatisfy(
+                        item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(9), Duration.ofSeconds(11)));
+
+        stage.world.runFor(9 * SECONDS);
+        assertThat(items(stage)).hasSize(2);
+        stage.world.runFor(5 * SECONDS);
+        assertThat(items(stage)).isEmpty();
+        stage.finish();
+    }
+
+    @Test
+    void aPutClearsItAndAPatchKeepsOrRenewsIt() {
+        Stage stage = new Stage(1, 3, Map.of());
+        IntStream.range(0, 3).forEach(number -> write(stage, number, null, 3));
+        Patch move = new Patch(true, false);
+        write(stage, 0, null, 0);
+        write(stage, 1, move, 0);
+        write(stage, 2, move, 12);
+        stage.split(bike(2).stored().homeKey());
+
+        stage.world.runFor(8 * SECONDS);
+        assertThat(items(stage)).extracting(Item::id).containsExactlyInAnyOrder("b0", "b2");
+        stage.world.runFor(9 * SECONDS);
+        assertThat(items(stage)).extracting(Item::id).containsExactly("b0");
+        stage.finish();
+    }
+
+    /** The homes come back with no rows in memory, and nothing but the deadline has them loaded. */
+    @Test
+    void theTimeThatTheClusterIsDownCounts() {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 20);
+        write(stage, 1, null, 600);
+        stage.world.runFor(3 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.world.runFor(30 * SECONDS);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+        stage.world.runFor(5 * SECONDS);
+        assertThat(items(stage)).extracting(Item::id).containsExactly("b1");
+        stage.finish();
+    }
+
+    /** The delete of an expired item waits its turn behind the renewal, and must then find nothing to do. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aRenewalAtTheLastMomentIsNotUndone(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        List<Edit> all = IntStream.range(0, 100)
+                .mapToObj(number -> edit(stage, number, null, 1))
+                .toList();
+        stage.client.write(all, outcomes -> {});
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 60 * MILLIS);
+        stage.world.runFor(2500 * MILLIS);
+        for (int number = 0; number < all.size(); number++) {
+            stage.client.write(List.of(edit(stage, number, null, 0)), outcomes -> {});
+            stage.world.runFor(15 * MILLIS);
+        }
+        stage.world.runFor(5 * SECONDS);
+        assertThat(items(stage)).hasSameSizeAs(all);
+    }
+
+    private static Edit edit(Stage stage, int number, @Nullable Patch patch, int ttlSeconds) {
+        return new Edit(
+                bike(number),
+                stage.town.place(),
+                0,
+                Condition.NONE,
+                new Details(patch, Map.of(), 1000L * ttlSeconds, List.of()));
+    }
+
+    private static void write(Stage stage, int number, @Nullable Patch patch, int ttlSeconds) {
+        assertThat(stage.client.writeNow(edit(stage, number, patch, ttlSeconds)).error())
+                .isNull();
+    }
+
+    private static List<Item> items(Stage stage) {
+        SimClient.Result result = stage.client.readNow(Question.search(stage.town.whole()));
+        assertThat(result.error()).isNull();
+        return result.hits().stream().map(Hit::item).toList();
+    }
+}
