@@ -5,17 +5,23 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A running system that holds the data, and one way of talking to it. */
 interface Contender {
-    /** A circle of one layer; {@code limit} is 0, or asks for the nearest so many. */
-    record Ask(String layer, Position centre, double radiusMeters, int limit) {}
+    /** A circle of one layer; {@code limit} is 0, or asks for the nearest so many. Above 0, {@code battery} is the least that an item of the fleet must have. */
+    record Ask(String layer, Position centre, double radiusMeters, int limit, int battery) {
+        Ask(String layer, Position centre, double radiusMeters, int limit) {
+            this(layer, centre, radiusMeters, limit, 0);
+        }
+    }
 
     /** An item at a position: a row of an answer, or where a move takes it. */
     record Spot(String id, double lat, double lon) {}
 
+    /** Without a value it keeps the one that the item has. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Move(Spot to, byte[] value) {}
+    record Move(Spot to, byte @Nullable [] value) {}
 
     /** One thread's line to the system. Everything in a call is sent before any reply is awaited. */
     interface Session extends AutoCloseable {

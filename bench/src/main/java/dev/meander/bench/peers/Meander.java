@@ -37,7 +37,7 @@ final class Meander implements Contender {
             programs.onClose(clients.getLast()::close);
         }
         new Stock(places.world, Shard.WHOLE, clients, _ -> {}).load();
-        for (String layer : List.of(Places.RARE, Places.PILE)) {
+        for (String layer : List.of(Places.RARE, Places.PILE, Places.FLEET)) {
             List<Write> puts = new ArrayList<>();
             places.forEachExtra(layer, spot -> puts.add(put(layer, new Move(spot, places.world.value(0)))));
             for (Outcome outcome : clients.getFirst().batch(puts)) {
@@ -73,7 +73,12 @@ final class Meander implements Contender {
     }
 
     private static Write put(String layer, Move move) {
-        return Write.put(layer, move.to().id(), move.to().lat(), move.to().lon(), move.value());
+        Spot to = move.to();
+        if (move.value() == null) {
+            return Write.patch(layer, to.id()).at(to.lat(), to.lon());
+        }
+        Write put = Write.put(layer, to.id(), to.lat(), to.lon(), move.value());
+        return layer.equals(Places.FLEET) ? put.fields(Map.of("battery", Places.battery(to), "state", "free")) : put;
     }
 
     private record Line(AsyncClient client) implements Session {
@@ -114,7 +119,9 @@ final class Meander implements Contender {
         private CompletableFuture<Answer> send(Ask ask) {
             Search search = Search.circle(ask.centre().lat(), ask.centre().lon(), ask.radiusMeters())
                     .layers(ask.layer())
-                    .withoutValues();
+                    .withoutValues()
+                    .withoutFields();
+            search = ask.battery() > 0 ? search.where("battery", ">=", ask.battery()) : search;
             return client.search(ask.limit() > 0 ? search.nearest(ask.limit()) : search);
         }
     }

@@ -133,6 +133,16 @@ public final class PeersCommand implements Callable<Integer> {
                         1000,
                         NEAREST));
         entries.add(new Entry(pile, meander));
+        for (int share : Places.FLEET_SHARES) {
+            Trial filtered = new Trial(
+                    "where-" + share,
+                    Trial.PIPELINES,
+                    QUERY_DEPTH,
+                    random -> new Ask(Places.FLEET, places.centre(random), 1000, NEAREST / 2, 100 - share));
+            all.stream()
+                    .filter(contender -> !(contender instanceof Redis))
+                    .forEach(contender -> entries.add(new Entry(filtered, contender)));
+        }
         return entries;
     }
 
@@ -148,6 +158,7 @@ public final class PeersCommand implements Callable<Integer> {
                 new Trial("move-single", Trial.SINGLES, 1, null))) {
             all.forEach(contender -> entries.add(new Entry(trial, contender)));
         }
+        entries.add(new Entry(new Trial(Trial.PATCHES, Trial.PIPELINES, MOVE_DEPTH, null), all.getFirst()));
         return entries;
     }
 

@@ -1,5 +1,7 @@
 package dev.meander.bench.peers;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
 import dev.meander.bench.peers.Contender.Ask;
 import dev.meander.bench.peers.Contender.Move;
 import dev.meander.bench.peers.Contender.Spot;
@@ -21,6 +23,12 @@ final class Places {
     static final String MAIN = Layers.BIKES;
     static final String RARE = "rare";
     static final String PILE = "pile";
+
+    /** Every other item again, with fields. Redis has none. */
+    static final String FLEET = "fleet";
+
+    /** The percentages of the fleet that the timed conditions let through. */
+    static final ImmutableList<Integer> FLEET_SHARES = ImmutableList.of(100, 30, 2);
 
     private static final int ITEMS_PER_RARE = 2000;
     private static final int ITEMS_PER_PILED = 10;
@@ -49,11 +57,17 @@ final class Places {
         return world.position(random.nextLong(world.items()));
     }
 
-    /** The items of {@link #RARE} or {@link #PILE}, which only Meander holds. */
+    /** Of an item of the fleet: evenly from 0 to 99, whatever its place. */
+    static int battery(Spot spot) {
+        return Math.floorMod(
+                Hashing.murmur3_32_fixed().hashUnencodedChars(spot.id()).asInt(), 100);
+    }
+
+    /** The items of any layer but {@link #MAIN}. */
     void forEachExtra(String layer, Consumer<Spot> action) {
-        boolean rare = layer.equals(RARE);
-        for (long item = 0; item < world.items(); item += rare ? ITEMS_PER_RARE : ITEMS_PER_PILED) {
-            action.accept(rare ? spot(item) : spot(world.id(item), pile));
+        int step = layer.equals(RARE) ? ITEMS_PER_RARE : layer.equals(PILE) ? ITEMS_PER_PILED : 2;
+        for (long item = 0; item < world.items(); item += step) {
+            action.accept(layer.equals(PILE) ? spot(world.id(item), pile) : spot(item));
         }
     }
 
@@ -80,7 +94,8 @@ final class Places {
             rim = Math.min(rim, meters(ask, answer.get(ask.limit() - 1)));
         }
         Map<String, Spot> truth = new HashMap<>();
-        within(new Ask(ask.layer(), ask.centre(), rim + 2 * tolerance, 0)).forEach(spot -> truth.put(spot.id(), spot));
+        within(new Ask(ask.layer(), ask.centre(), rim + 2 * tolerance, 0, ask.battery()))
+                .forEach(spot -> truth.put(spot.id(), spot));
         for (Spot found : answer) {
             Spot real = truth.remove(found.id());
             if (real == null || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
@@ -100,7 +115,7 @@ final class Places {
     private List<Spot> within(Ask ask) {
         List<Spot> inside = new ArrayList<>();
         Consumer<Spot> test = spot -> {
-            if (meters(ask, spot) <= ask.radiusMeters()) {
+            if (meters(ask, spot) <= ask.radiusMeters() && (ask.battery() == 0 || battery(spot) >= ask.battery())) {
                 inside.add(spot);
             }
         };

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.StringReader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class Postgis implements Contender {
             + " max_wal_size=16GB checkpoint_timeout=1h random_page_cost=1.1 jit=off autovacuum=off"
             + " max_parallel_workers_per_gather=0 plan_cache_mode=force_generic_plan unix_socket_directories=";
     private static final String WITHIN =
-            "SELECT id, ST_Y(g::geometry), ST_X(g::geometry) FROM items WHERE ST_DWithin(g, ?::geography, ?::float8, false)";
+            "SELECT id, ST_Y(g::geometry), ST_X(g::geometry) FROM %s WHERE ST_DWithin(g, ?::geography, ?::float8, false)";
 
     private final String password = UUID.randomUUID().toString();
     private final int port;
@@ -85,9 +86,33 @@ final class Postgis implements Contender {
             }
             sql.execute("CREATE INDEX items_g ON items USING gist (g); CLUSTER items USING items_g;"
                     + " ALTER TABLE items ADD PRIMARY KEY (id)");
-            sql.execute("VACUUM ANALYZE items");
+            loadFleet(connection, places);
+            sql.execute("VACUUM ANALYZE");
             sql.execute("CHECKPOINT");
             sql.execute("SELECT pg_prewarm(oid) FROM pg_class WHERE relname LIKE 'items%'");
+        }
+    }
+
+    /** Each condition that is timed has a partial index of its own, which is the best that any index can do for it. */
+    private static void loadFleet(Connection connection, Places places) throws IOException, SQLException {
+        try (Statement sql = connection.createStatement()) {
+            sql.execute(
+                    "CREATE TABLE items_fleet (id text NOT NULL, g geography(Point) NOT NULL, battery int, state text)");
+            StringBuilder rows = new StringBuilder();
+            places.forEachExtra(
+                    Places.FLEET,
+                    spot -> rows.append(spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t" + Places.battery(spot)
+                            + "\tfree\n"));
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY items_fleet FROM STDIN", new StringReader(rows.toString()));
+            sql.execute(
+                    "CREATE INDEX items_fleet_g ON items_fleet USING gist (g); CLUSTER items_fleet USING items_fleet_g");
+            for (int share : Places.FLEET_SHARES) {
+                sql.execute("CREATE INDEX items_fleet_" + share + " ON items_fleet USING gist (g) WHERE battery >= "
+                        + (100 - share));
+            }
         }
     }
 
@@ -167,7 +192,10 @@ final class Postgis implements Contender {
 
         private PreparedStatement execute(List<Ask> asks) throws SQLException {
             int limit = asks.getFirst().limit();
-            String one = limit == 0 ? WITHIN : WITHIN + " ORDER BY g <-> ?::geography LIMIT " + limit;
+            int battery = asks.getFirst().battery();
+            String within = WITHIN.formatted(asks.getFirst().layer().equals(Places.FLEET) ? "items_fleet" : "items")
+                    + (battery > 0 ? " AND battery >= " + battery : "");
+            String one = limit == 0 ? within : within + " ORDER BY g <-> ?::geography LIMIT " + limit;
             PreparedStatement statement =
                     connection.prepareStatement(String.join(";", Collections.nCopies(asks.size(), one)));
             int next = 1;

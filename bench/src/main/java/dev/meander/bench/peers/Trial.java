@@ -33,6 +33,9 @@ record Trial(String name, int sessions, int depth, @Nullable Function<Splittable
     static final int PIPELINES = 4;
     static final int SINGLES = 32;
 
+    /** The name of the trial whose moves send no value. */
+    static final String PATCHES = "move-patch";
+
     private static final int CHECKS = 20;
 
     record Timing(double perSecond, double serverMicros, double clientMicros, double itemsMean) {}
@@ -110,7 +113,8 @@ record Trial(String name, int sessions, int depth, @Nullable Function<Splittable
         Map<Long, Move> moves = new LinkedHashMap<>();
         for (int i = 0; i < depth; i++) {
             long item = random.nextLong(places.world.items() / sessions) * sessions + lane;
-            moves.put(item, places.move(item, random));
+            Move move = places.move(item, random);
+            moves.put(item, name.equals(PATCHES) ? new Move(move.to(), null) : move);
         }
         return List.copyOf(moves.values());
     }
