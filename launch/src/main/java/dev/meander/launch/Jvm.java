@@ -74,6 +74,15 @@ final class Jvm {
         return "-Xmx" + Math.clamp((machine >> 20) / 2 / sharers, 192, 16 << 10) + "m";
     }
 
+    /** Left alone, each of several servers would start collectors and compilers for the whole machine. */
+    static List<String> threadFlags(int servers) {
+        int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / servers);
+        return List.of(
+                "-XX:ParallelGCThreads=" + Math.min(cores, 8),
+                "-XX:ConcGCThreads=" + Math.ceilDiv(Math.min(cores, 8), 4),
+                "-XX:CICompilerCount=" + Math.min(cores, 4));
+    }
+
     private static List<String> flags(String resource) throws IOException {
         return Resources.readLines(Resources.getResource(Jvm.class, resource), UTF_8).stream()
                 .filter(line -> line.startsWith("-"))

@@ -67,6 +67,7 @@ final class Processes {
         long logStart = log.toFile().length();
         String mark = mark(file, name);
         List<String> flags = new ArrayList<>(List.of(Jvm.heapFlag(file.nodes.size() + 1)));
+        flags.addAll(Jvm.threadFlags(file.nodes.size()));
         flags.addAll(file.jvmFlags);
         Process process;
         if (name.equals(GATEWAY)) {
