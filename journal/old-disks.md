@@ -52,6 +52,22 @@ of n1 are in the same state, bit for bit, and in the second case the range must 
 with proof, stops before Raft overwrites it. We first meant to let n1 give up its disk then, as it used to. That leaves n2 and n3 with logs that contradict each
 other, which is how the range became unavailable for good.
 
+Three corrections came later:
+
+- **Stopping the peer was too eager.** In one seed of 1,500, with `start.confirm-ms` at 126, the one peer with proof answered into the link that the loss of power had
+  left dead. The disk was confirmed 100 ms before the proof came, and a sound server refused to run after one fault. An old disk does harm only by voting, so
+  until it has voted it is now simply outdated.
+- **A second restart hid the fork,** since the count had by then passed the peer's sighting. The disk now logs whom it went on without and at what
+  count, and keeps that peer from sighting it until the absence is over on the disk. Without the second half, a crash at the wrong moment would report a fork that never was.
+- **A peer that was only cut off** heard the new leader first and took its snapshot. We weighed having the leader hold back, which needs news of absences on the
+  wire and slows every return. A wait before the two acts that destroy a copy is local, and costs 3 s once for each silent voter.
+
+## The last syncs
+
+The old page of guarantees had two more caveats, of two faults each, with all three servers up: a peer holds an entry but does not know, or has not saved, that the
+disk had synced it too. The disk and the third replica could then elect a leader without it (2 of 6 runs of a scenario). Saving sightings with every sync would not help, since a follower's
+acknowledgement comes after the leader's own sync. Instead a restarted replica whose voters have all answered counts only in a unanimous election, for up to five election time-outs.
+
 ## A machine restored with its memory
 
 It keeps its boot id, so the old check never ran. Its count of syncs goes back, but so does that of a batch that was overtaken, and the receiver cannot
@@ -67,7 +83,20 @@ tell which. So it drops the batch and answers with the count that it has seen, a
 | A replica that the map shows as removed | Deleted, also on an unconfirmed disk | Deleted only on a confirmed one. Its removal was committed by the new members, so the range was whole without it. |
 | Repair | | Unchanged: it is a move, which needs the range's majority and removes the old replica last |
 
+A returning disk was at first written off within two seconds, before it had its name back: once the majority was there again, repair moved its small ranges away. That
+lost nothing, but it is not what an operator expects of mounting a volume, so a disk that runs while its successor is silent is left alone.
+
 An outdated disk cannot wait for three sound copies: on three servers the third copy can only be made where it stands.
 
 Mounting the volume hides the folder that stood in for it, which is itself a lost disk. If two stand-ins had been given replicas of one range, the remedy that
 `status` advises would cost that range its majority. So a stand-in gets no replicas while a range waits for its predecessor.
+
+## In the seeds
+
+An oracle for "every write that is on some disk" through a loss would have to decode logs and weaken every check. Two simpler ones cover it:
+
+- During a run, `DiskLosses` looks into all disks and spares the last copy of any log entry. Majorities are lost, but no write, so the whole history must keep the
+  promises, through `recover`. That is called only where disks are really lost, or it would hide a cluster that fails to heal.
+- After a run, `Disaster` spoils any disks. The cluster is at rest, so an item's last write is a row, and it is owed if any disk still has that row.
+
+They found a recovery that fenced the empty successor of an outdated server without listing it (3 of 600 seeds).

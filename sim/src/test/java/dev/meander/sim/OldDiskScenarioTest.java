@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.server.cluster.Host;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
@@ -15,8 +17,14 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
+import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
+import dev.meander.wire.DiskState;
+import dev.meander.wire.Message;
+import dev.meander.wire.PeerBatch;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -34,7 +42,11 @@ class OldDiskScenarioTest {
     private Machine n3;
 
     private void threeServers(long seed) {
-        stage = new Stage(seed, 3, Map.of());
+        threeServers(seed, Map.of());
+    }
+
+    private void threeServers(long seed, Map<String, String> settings) {
+        stage = new Stage(seed, 3, settings);
         n1 = stage.cluster.machines.get(0);
         n2 = stage.cluster.machines.get(1);
         n3 = stage.cluster.machines.get(2);
@@ -199,6 +211,34 @@ class OldDiskScenarioTest {
         assertThat(stage.finish()).doesNotContainKey("disk.given-up");
     }
 
+    /** The simulator cannot copy a process, so the peers are told of a future that n1 has no memory of. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aMachineThatIsRestoredWithItsMemoryIsRebuilt(long seed) {
+        threeServers(seed);
+        stage.lead(Stage.key(bike(0), PLACE), n1);
+        Map<Computer, Message> last = new LinkedHashMap<>();
+        Runnable untap = stage.cluster.network.tap((from, to, message) -> {
+            if (from == n1.computer && message.hasPeer()) {
+                last.put(to, message);
+            }
+        });
+        stage.world.runFor(2 * SECONDS);
+        untap.run();
+        n1.expectRebuild();
+        SimLoop loop = new SimLoop(stage.cluster.network.add("future", 0));
+        Calls future = new Calls(loop, stage.cluster.network.attach(loop));
+        last.forEach((peer, message) -> {
+            PeerBatch.Builder batch = message.getPeer().toBuilder();
+            future.send(peer.address(), Message.newBuilder().setPeer(batch.setSyncs(batch.getSyncs() + 1000)));
+        });
+        stage.world.runFor(500 * MILLIS);
+        assertThat(n1.host().diskState().getVerdict()).isEqualTo(DiskState.Verdict.OUTDATED);
+        assertThat(n1.ranges()).noneMatch(Host.LocalRange::leading);
+        stage.put(bike(1), PLACE);
+        assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
+    }
+
     /** The limit: n3 cannot tell this from n1 and n2 losing power at the moment of the copy. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -217,6 +257,40 @@ class OldDiskScenarioTest {
         assertThatThrownBy(() -> stage.world.runFor(10 * SECONDS))
                 .isInstanceOf(Violation.class)
                 .hasMessageContaining("n2: n1 has gone on from an old copy");
+        assertThat(n2.drive.image.rows(Span.ALL)).isEqualTo(before.rows(Span.ALL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void norIsThatCopyOverwrittenIfItsServerWasOnlyCutOffAndHearsTheNewLeaderFirst(long seed) {
+        threeServers(seed, Map.of("raft.log-keep-bytes", "1"));
+        Runnable back = takeAway(n3, "cut off");
+        DiskImage copy = n1.drive.image.copy();
+        stage.world.runFor(4 * SECONDS);
+        stage.put(bike(1), PLACE);
+        stage.world.runFor(SECONDS);
+        n1.stop(true);
+        n1.restore(copy);
+        Runnable fromN1 = stage.cluster.network.separate(List.of(n2.computer), List.of(n1.computer));
+        Runnable fromN3 = stage.cluster.network.separate(List.of(n2.computer), List.of(n3.computer));
+        back.run();
+        n1.start();
+        stage.world.runFor(15 * SECONDS);
+        IntStream.range(20, 120).forEach(number -> stage.put(bike(number), PLACE));
+        for (Key key : List.of(Stage.key(bike(0), PLACE), bike(1).stored().homeKey())) {
+            stage.lead(key, n3);
+        }
+        stage.world.runFor(10 * SECONDS);
+
+        DiskImage before = n2.drive.image.copy();
+        stage.cluster.network.resetLinks(1);
+        fromN3.run();
+        stage.world.after(SECONDS, () -> {
+            fromN1.run();
+            stage.cluster.network.resetLinks(1);
+        });
+        assertThatThrownBy(() -> stage.world.runFor(10 * SECONDS))
+                .hasMessageMatching("(?s).*(n1 has gone on from an old copy|contradicts committed entry).*");
         assertThat(n2.drive.image.rows(Span.ALL)).isEqualTo(before.rows(Span.ALL));
     }
 }

@@ -363,8 +363,10 @@ public final class Replicas {
             }
             Replica left = get(replica.descriptor().getFrozenInto());
             // A left neighbour that has yet to apply the merge needs these rows.
-            if (left == null
-                    || left.descriptor().getGeneration() > replica.descriptor().getFrozenAt()) {
+            if ((left == null
+                            || left.descriptor().getGeneration()
+                                    > replica.descriptor().getFrozenAt())
+                    && mayDiscard(replica)) {
                 destroy(replica);
             }
         }
@@ -373,6 +375,13 @@ public final class Replicas {
     private boolean isGivenUp() {
         Server self = services.map().server(services.node());
         return self != null && self.getState() == Server.State.GONE;
+    }
+
+    boolean mayDiscard(Replica replica) {
+        return rollback.mayDiscard(
+                replica.descriptor().getMembers(),
+                services.node(),
+                services.loop().nanos());
     }
 
     boolean isSuperseded(RangeDescriptor range, long replica) {

@@ -130,6 +130,9 @@ final class SnapshotReceiver {
                         || !needs(existing, record.getRaft().getBaseIndex(), ifAbsent))) {
             return "the replica does not need this copy";
         }
+        if (existing != null && !replicas.mayDiscard(existing)) {
+            return "the replica waits for a word from a silent voter";
+        }
         for (Replica other : replicas.overlapping(Wire.span(range))) {
             if (other.id() != range.getId() && other.descriptor().getFrozenInto() != range.getId()) {
                 // Most often a parent that has yet to apply the split which will make this replica.

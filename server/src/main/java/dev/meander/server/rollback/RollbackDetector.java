@@ -15,6 +15,7 @@ import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Testimony;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,6 +56,7 @@ public final class RollbackDetector {
     private final Owner owner;
     private final Sightings sightings;
     private final Absences absences;
+    private final Silences silences;
     private final long boot;
     private final long syncsAtBoot;
     private final long beatAtBoot;
@@ -87,6 +89,7 @@ public final class RollbackDetector {
         long tickNanos = settings.nanos(Setting.TICK_MS);
         this.owner = owner;
         this.sightings = new Sightings(saved.getSightingsList(), tickNanos, nowNanos);
+        this.silences = new Silences(2 * BEAT_TICKS * tickNanos, settings.nanos(Setting.CONFIRM_MS));
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
         this.patienceEndNanos = nowNanos + settings.nanos(Setting.CONFIRM_MS);
@@ -123,6 +126,15 @@ public final class RollbackDetector {
     /** Whether each of the group's other voters has answered since this server started. */
     public boolean hasHeardFromAll(Members group, long self) {
         return DiskPeers.votersOf(group).allMatch(node -> node == self || testimonies.containsKey(node));
+    }
+
+    /** Whether a replica of this group may be overwritten or deleted now. If not, ask again: the wait is bounded. */
+    public boolean mayDiscard(Members group, long self, long nowNanos) {
+        List<Long> awaited = DiskPeers.votersOf(group)
+                .filter(node -> node != self && silences.isAwaited(node, nowNanos))
+                .toList();
+        awaited.forEach(node -> owner.batchTo(node, false).setHello(true));
+        return confirmed() && awaited.isEmpty();
     }
 
     public DiskState state() {
@@ -177,6 +189,7 @@ public final class RollbackDetector {
             var _ = owner.batchTo(from, true);
             return false;
         }
+        silences.heard(from, nowNanos);
         if (!batch.getUnconfirmed()) {
             changed |= sightings.record(batch);
         }
@@ -221,7 +234,7 @@ public final class RollbackDetector {
         sightings.noteAwake(nowNanos);
         patient &= nowNanos < patienceEndNanos;
         if (verdict == Verdict.WAITING) {
-            judge(owner.peers());
+            judge(owner.peers(), nowNanos);
         }
         if (!confirmed()) {
             return;
@@ -239,7 +252,7 @@ public final class RollbackDetector {
         }
     }
 
-    private void judge(DiskPeers peers) {
+    private void judge(DiskPeers peers, long nowNanos) {
         // A disk without replicas has promised nothing, unless it is a copy from before it had any.
         Set<Long> required = peers.voters().isEmpty() && patient ? peers.watchers() : peers.voters();
         long current = peers.all().stream()
@@ -254,7 +267,10 @@ public final class RollbackDetector {
         unheard.retainAll(peers.voters());
         if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
             verdict = Verdict.CONFIRMED;
-            unheard.forEach(node -> absences.begin(node, syncsAtBoot));
+            for (long node : unheard) {
+                absences.begin(node, syncsAtBoot);
+                silences.waited(node, nowNanos);
+            }
         }
     }
 

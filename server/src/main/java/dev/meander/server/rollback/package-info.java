@@ -44,6 +44,7 @@
  * the peers that vouch this looks exactly like a server that lost power at that moment. So the server remembers whom it
  * went on without ({@code Absences}). If one of them returns with proof after the server has voted, the ranges may have
  * <em>forked</em>: each side holds writes that the other lacks. The one that returns is told so and refuses to run, so
- * that Raft does not overwrite its copy.
+ * that Raft does not overwrite its copy. In case it hears from their new leader first, no replica is overwritten or
+ * deleted until its silent voters have been given time to speak ({@code Silences}).
  */
 package dev.meander.server.rollback;

@@ -5,9 +5,11 @@ import static dev.meander.wire.DiskState.Verdict.OUTDATED;
 import static dev.meander.wire.DiskState.Verdict.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.Ids;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskState;
+import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
@@ -240,6 +242,21 @@ class RollbackDetectorTest {
         assertThat(servers.get(1).detector.admit(first.signed(1), now)).isFalse();
         deliver(servers.get(1), servers.get(1).signed(0));
         assertThat(first.verdict()).isEqualTo(OUTDATED);
+    }
+
+    @Test
+    void aReplicaIsDiscardedAtOnceUnlessAVoterIsSilentAndThenAfterOneWait() {
+        Server first = cluster(3);
+        Members.Builder group = Members.newBuilder();
+        servers.forEach(server -> group.addVoters(Ids.replica(server.id, 1)));
+        assertThat(first.detector.mayDiscard(group.build(), first.id, now)).isTrue();
+
+        servers.get(2).running = false;
+        run(60);
+        assertThat(first.detector.mayDiscard(group.build(), first.id, now)).isFalse();
+        first.detector.save(NodeRecord.newBuilder(), node -> node == 2);
+        run(3);
+        assertThat(first.detector.mayDiscard(group.build(), first.id, now)).isTrue();
     }
 
     @Test

@@ -133,6 +133,11 @@ public final class Machine {
     /** Only while it is stopped. */
     public void restore(DiskImage copy) {
         drive.image = copy;
+        expectRebuild();
+    }
+
+    /** It has gone back in time, and so may give up its disk. */
+    public void expectRebuild() {
         mayRebuild = true;
         restored = true;
     }
