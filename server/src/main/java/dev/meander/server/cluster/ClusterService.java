@@ -1,7 +1,9 @@
 package dev.meander.server.cluster;
 
+import static dev.meander.server.cluster.Replies.answered;
+import static dev.meander.server.cluster.Replies.failed;
+
 import dev.meander.protocol.Link;
-import dev.meander.protocol.Wire;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
@@ -73,14 +75,6 @@ public final class ClusterService {
         } else {
             forward(request, reply);
         }
-    }
-
-    static Message answered(ControlReply.Builder reply) {
-        return Message.newBuilder().setControlReply(reply).build();
-    }
-
-    static Message failed(Failure.Code code, String why) {
-        return Wire.failed(code, why).build();
     }
 
     private static Link.Access accessFor(ControlRequest request) {

@@ -75,7 +75,7 @@ final class ControlRoute {
                 .filter(server -> server.getId() != host.self().getId())
                 .toList();
         if (left == 0 || others.isEmpty()) {
-            onReply.accept(ClusterService.failed(Failure.Code.UNAVAILABLE, "the control range has no leader in reach"));
+            onReply.accept(Replies.failed(Failure.Code.UNAVAILABLE, "the control range has no leader in reach"));
             return;
         }
         int index = Math.max(0, others.stream().map(Server::getId).toList().indexOf(guess));

@@ -1,7 +1,7 @@
 package dev.meander.server.cluster;
 
-import static dev.meander.server.cluster.ClusterService.answered;
-import static dev.meander.server.cluster.ClusterService.failed;
+import static dev.meander.server.cluster.Replies.answered;
+import static dev.meander.server.cluster.Replies.failed;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
