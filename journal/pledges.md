@@ -1,5 +1,8 @@
 # Pledges: one sign of life and one renewal for all the ranges of two servers
 
+The code calls a pledge an **epoch** (`LocalEpoch`, and `PeerEpoch` at the other end), and breaking it, ending it. The rules and the
+argument as they stand are in `server/lease/package-info.java`; [stopped-clocks.md](stopped-clocks.md) adds the sixth rule.
+
 ## The problem
 
 - On saturated one-core machines hot ranges kept losing their leaders, so they could not be moved ([scale.md](scale.md)). In
@@ -38,7 +41,7 @@ rule 3. A grant stands only where those two are a quorum, and rule 2 ends it bef
 it is rule 4.
 
 **The leader waits for it.** An echo is of a batch that the leader has received, so the lease ends no later than a term after
-the last batch under that epoch, which is how `Grants` counts it. A standing grant keeps its first index, so every later entry
+the last batch under that epoch, which is how `LeaseGrantor` counts it. A standing grant keeps its first index, so every later entry
 waits for the holder's report. Rule 2 keeps a holder that was given up from being revived. It also ends the grant before a
 split is proposed, since the parts' leaders know nothing of the parent's pledges.
 
