@@ -91,6 +91,10 @@ final class WatchedFileSystem extends FileSystemProvider {
             if (creates) {
                 volume.created(real, new VolatileVolume.File());
             }
+            if (real.endsWith("ballast")) {
+                // Its content means nothing, and its many writes would be where most lives stop.
+                return channel;
+            }
             VolatileVolume.Node node = volume.find(real);
             if (options.contains(TRUNCATE_EXISTING)) {
                 volume.truncated((VolatileVolume.File) node, 0);
