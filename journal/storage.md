@@ -3,6 +3,8 @@
 All figures are from a 32-vCPU AMD EPYC virtual machine (ext4, Temurin 25) that was running other work, with a load
 average between 3 and 55. The same figure moved by up to 1.4x between runs, so only larger gaps mean anything.
 
+RocksDB has since given way to a manifest ([damage.md](damage.md)), and the whole merge to [sweeps](sweeps.md).
+
 ## Queries do not read the disk
 
 An earlier study scanned 2 million items both ways. RocksDB was compacted, uncompressed and wholly in its block cache.

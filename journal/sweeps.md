@@ -1,0 +1,48 @@
+# Sweeps: give space back without holding up checkpoints
+
+## The problem
+
+One merge ran at a time, and at 192 runs the store's one thread waited for it, with all checkpoints and loads behind it. All runs were merged only once half of the
+store was dead and the newer runs outweighed the oldest. Deletions are small beside the rows that they kill, so after 99% of 1.1 million items were deleted a server kept 1.4 to 1.7 GB for 11 MB.
+
+## The design
+
+A whole merge at a lower threshold would need room for a second copy every time, so it cannot stay under 1.5 times the rows. A levelled tree can, but is a new format and a new reader.
+
+A run could already erase spans in older ones. So the whole merge is cut into slices, each a run that erases its own span, and an old slice goes as soon as new ones cover it. The format and the reader
+stay as they were, and the stack itself says how far the sweep is. Merges of different levels run side by side, on runs that they hold, and so do reads.
+
+## What it costs and gains
+
+`StoreBench DIR 5000000 5000000 4000`: 10 million rows, 1.3 GB, with checkpoints of 4,000 items back to back. An idle 32-core AMD EPYC virtual machine; the median and range of three runs.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Slowest checkpoint while inserting, ms | 537 (351-826) | 80 (73-86) |
+| Slowest checkpoint while moving, ms | 2,800 (2,584-3,357) | 29 (29-35) |
+| CPU a row inserted, µs | 1.26 (1.17-1.67) | 1.26 (1.14-1.31) |
+| CPU a row moved, µs | 1.23 (1.14-1.48) | 1.44 (1.36-1.46) |
+| Bytes written a row inserted | 300 | 383 |
+| Bytes written a row moved | 354 | 551 |
+| Loading all, ms | 697 (615-719) | 944 (814-1,295) |
+| Opening, ms | 55 (36-57) | 545 (77-682) |
+
+Less dead space is paid for in writing: 56% more bytes a move. The cause of the slow opens was not looked for; deleting an unfinished merge's file is the likely one. The changes were
+measured together, not one by one.
+
+Three real servers on a busy machine, 1.1 million items of 1 KB, 1.25 GB of rows on each; one run of each version. Folder sizes:
+
+| | First version | Final |
+|---|---|---|
+| 10,000 overwrites a second | not run | 1.4 to 1.8 GB, but for the first sweep |
+| As many as the cluster took | 2.1 to 2.5 GB at 47,000 a second, 3.2 in the first sweep | 1.6 to 2.3 GB at 32,000 a second |
+| After deleting 99% | 240 MB, for good | 28 MB after a minute |
+| Bytes written to the disk for each byte overwritten, log included | 6.3 | 7.5 to 8.3 |
+
+## What failed
+
+- **The server's estimate of live rows leaves out notes and receipts.** To keep them from being swept for ever, the first version also demanded that as much had been written, or had left
+  the estimate, since the last sweep. But the notes of a mass delete die 30 s later, with little writing. Now any change allows another sweep after a pause of ten times the last one's length.
+- **Each slice began by resting**, so under heavy churn the sweep fell behind. It now rests only while it has read twelve times what checkpoints have added.
+- **The manifest stayed at 21 MB**, since its limit came from its first frame, which happened to hold many unapplied entries. The limit now follows the records.
+- **The first sweep after a bulk load doubles the rows**, since no old slices exist to go as it passes: 2.8 GB for some seconds. Merges that write slices from the start would cure that. For now a sweep begins only if there is room to end it.
