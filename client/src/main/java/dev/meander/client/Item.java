@@ -27,6 +27,11 @@ public record Item(
         @Nullable Duration timeLeft) {
     public static final String DEFAULT_LAYER = "default";
 
+    /** Items that a program saved as JSON before they had fields are read back with none. */
+    public Item {
+        fields = Objects.requireNonNullElse(fields, Map.of());
+    }
+
     public Item(String layer, String id, double lat, double lon, byte[] value, long version) {
         this(layer, id, lat, lon, value, version, Map.of(), null);
     }

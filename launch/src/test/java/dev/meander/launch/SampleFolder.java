@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
+import dev.meander.protocol.RequestLimits;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -109,8 +110,12 @@ final class SampleFolder {
     }
 
     private void put(MeanderClient client, String layer, String id, double lat, double lon, byte[] value) {
-        long version = client.put(layer, id, lat, lon, value).version();
-        items.put(List.of(layer, id), new Item(layer, id, lat, lon, value, version));
+        // Some have fields, and some of those a deadline, which is as far off as can be.
+        Map<String, Object> fields = id.endsWith("3") ? Map.of("n", 80.0, "x", lat, "ok", true, "s", id) : Map.of();
+        Write put = Write.put(layer, id, lat, lon, value).fields(fields);
+        long version = client.write(id.endsWith("33") ? put.ttl(RequestLimits.MAX_TTL) : put)
+                .version();
+        items.put(List.of(layer, id), new Item(layer, id, lat, lon, value, version, fields, null));
     }
 
     private void delete(MeanderClient client, String id) {
