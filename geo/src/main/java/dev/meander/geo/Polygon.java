@@ -4,6 +4,7 @@ import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2ContainsPointQuery;
+import com.google.common.geometry.S2Iterator;
 import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Loop;
@@ -44,6 +45,7 @@ public final class Polygon implements Area {
     private final EdgeTree edges;
     private final byte[] encoded;
     private final int vertices;
+    private final int crowding;
     private final S2LatLngRect bound;
     private final Position centre;
 
@@ -80,8 +82,8 @@ public final class Polygon implements Area {
         S2LatLng middle = new S2LatLng(sum);
         centre = new Position(middle.latDegrees(), middle.lngDegrees());
         encoded = encode(parts);
-        // Builds the index, so that threads which share it only read.
-        index.iterator();
+        // This also builds the index, so that threads which share it only read.
+        crowding = crowding(index);
     }
 
     /** Of all rings together, not counting the repeat that closes one. */
@@ -112,6 +114,11 @@ public final class Polygon implements Area {
     /** The parts as given, each list after its length. The array itself, not to be changed. */
     public byte[] encoded() {
         return encoded;
+    }
+
+    /** The most edges that the test of one position looks at: about ten, unless many long edges run close together. */
+    public int crowding() {
+        return crowding;
     }
 
     /** The centroid, which need not be inside. */
@@ -152,6 +159,18 @@ public final class Polygon implements Area {
     @Override
     public String toString() {
         return "a polygon of " + vertices + " vertices around " + centre.lat() + ", " + centre.lon();
+    }
+
+    private static int crowding(S2ShapeIndex index) {
+        int most = 0;
+        for (S2Iterator<S2ShapeIndex.Cell> cells = index.iterator(); !cells.done(); cells.next()) {
+            int edges = 0;
+            for (int i = 0; i < cells.entry().numShapes(); i++) {
+                edges += cells.entry().clipped(i).numEdges();
+            }
+            most = Math.max(most, edges);
+        }
+        return most;
     }
 
     private boolean encloses(S2Point point) {

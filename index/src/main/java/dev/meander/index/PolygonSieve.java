@@ -7,6 +7,8 @@ final class PolygonSieve extends Sieve {
     /** A row's exact test costs about eight times a circle's. */
     private static final int WORK = 32;
 
+    private static final int USUAL_CROWDING = 16;
+
     private final Polygon polygon;
 
     PolygonSieve(Polygon polygon) {
@@ -31,7 +33,7 @@ final class PolygonSieve extends Sieve {
 
     @Override
     int work() {
-        return WORK;
+        return WORK * Math.ceilDiv(polygon.crowding(), USUAL_CROWDING);
     }
 
     private Polygon.Relation relate(double[] boxes, int slot) {

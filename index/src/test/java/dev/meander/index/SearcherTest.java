@@ -12,6 +12,7 @@ import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Polygon;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +126,22 @@ class SearcherTest {
         searcher.search(QueryRequest.getDefaultInstance(), justShort, ranges.ground(ALL), reply);
         assertTrue(reply.getPageFull());
         assertEquals(List.of(), items(reply));
+    }
+
+    @Test
+    void aPolygonThatIsDearToTestGetsShorterPages() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 1000; i++) {
+            ranges.put(Item.of("l", "id" + i, i * 1e-4, 0.1, 1, 0));
+        }
+        List<Position> star = IntStream.range(0, 2000)
+                .mapToObj(i ->
+                        new Position((i % 2 + 0.001) * Degrees.sin(i * 0.18), (i % 2 + 0.001) * Degrees.cos(i * 0.18)))
+                .toList();
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        searcher.search(
+                QueryRequest.getDefaultInstance(), new Polygon(List.of(List.of(star))), ranges.ground(ALL), reply);
+        assertTrue(reply.getPageFull());
     }
 
     @Test
