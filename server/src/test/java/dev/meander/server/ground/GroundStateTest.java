@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -11,6 +12,7 @@ import dev.meander.server.base.Counters;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Patch;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
@@ -41,6 +43,22 @@ class GroundStateTest {
         assertThat(step(ground, arrive(1, 10))).isEqualTo(Result.BELOW_FLOOR);
         assertThat(step(ground, arrive(2, 100).setOrigin(WEST))).isEqualTo(Result.DONE);
         assertThat(ground.items()).isEqualTo(1);
+    }
+
+    @Test
+    void aPatchAcrossASplitIsHandedOnWholeAndARepeatAsksItsDestination() {
+        ByteString value = ByteString.copyFromUtf8("kept");
+        step(ground, arrive(1, 10).setValue(value));
+        GroundState east = (GroundState) ground.splitOff(new Key(EAST, 0), new Changes());
+        Change.Builder patch =
+                arrive(3, 100).setOrigin(WEST).setPatch(Patch.newBuilder().setKeepValue(true));
+
+        assertThat(step(east, forwarded(patch))).isEqualTo(Result.ARRIVED);
+        assertThat(step(ground, patch.clone().clearArrive().clearPatch())).isEqualTo(Result.DONE);
+        assertThat(east.fetch(EAST, BIKE, 3).getItem().getValue()).isEqualTo(value);
+        assertThat(step(east, forwarded(patch))).isEqualTo(Result.DONE);
+        // A deposed leader must not acknowledge the version that the patch had before it met a floor.
+        assertThat(step(east, forwarded(patch.setVersion(2)))).isEqualTo(Result.SUPERSEDED);
     }
 
     @Test
@@ -136,6 +154,13 @@ class GroundStateTest {
                             .boxed()
                             .toList());
         }
+    }
+
+    private Change.Builder forwarded(Change.Builder patch) {
+        Command command = Command.newBuilder()
+                .setSteps(StepRequest.newBuilder().addSteps(patch))
+                .build();
+        return ((StepReply.Builder) ground.apply(command, new Changes())).getForwards(0).toBuilder();
     }
 
     private List<Long> notesSince(long nanos) {
