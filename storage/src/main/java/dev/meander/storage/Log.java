@@ -6,20 +6,10 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
 
 /** Group commit: one thread writes all that has queued up since its last sync, and syncs once. */
 final class Log {
     private static final int MAX_GROUP_BYTES = 16 << 20;
-
-    /**
-     * A sync costs about 100 µs of CPU. So while batches overlap, a group waits this long for more: a busy server gets
-     * its own entries and its peers' at nearly the same moment. Those of a lone writer never overlap, so it never waits.
-     */
-    private static final long GATHER_NANOS = 200_000;
-
-    /** Between the starts of such groups, however their batches are spread. */
-    private static final long LEAST_INTERVAL_NANOS = 700_000;
 
     private sealed interface Entry {}
 
@@ -79,16 +69,10 @@ final class Log {
     }
 
     private void run() throws IOException, InterruptedException {
-        long lastStart = System.nanoTime();
-        boolean crowded = false;
         while (!reporter.stopped()) {
             List<Entry> group = new ArrayList<>();
             int bytes = 0;
-            boolean backlog = !queue.isEmpty();
             Entry entry = queue.take();
-            if (crowded && entry instanceof Batch) {
-                LockSupport.parkNanos(gatherNanos(backlog, System.nanoTime() - lastStart));
-            }
             while (entry != null && !(entry instanceof Barrier)) {
                 group.add(entry);
                 int size = entry instanceof Batch batch ? GroupWriter.entryBytes(batch.bytes) : GroupWriter.MARK_BYTES;
@@ -96,19 +80,12 @@ final class Log {
                 entry = bytes < MAX_GROUP_BYTES ? queue.poll() : null;
             }
             if (!group.isEmpty()) {
-                lastStart = System.nanoTime();
                 commit(group, bytes);
-                crowded = group.size() > 1 || queue.peek() instanceof Batch;
             }
             if (entry instanceof Barrier barrier) {
                 barrier.position.complete(end);
             }
         }
-    }
-
-    /** How long a crowded log waits for more batches. A backlog has gathered already, during the last sync. */
-    static long gatherNanos(boolean backlog, long sinceLastStartNanos) {
-        return Math.max(backlog ? 0 : GATHER_NANOS, LEAST_INTERVAL_NANOS - sinceLastStartNanos);
     }
 
     private void commit(List<Entry> group, int bytes) throws IOException {

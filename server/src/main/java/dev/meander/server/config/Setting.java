@@ -40,10 +40,10 @@ public enum Setting {
             "How long notes and receipts are kept; bounds a query's duration and a write's retries"),
     PACE_MICROS(
             "replication.pace-us",
-            10_000,
+            2000,
             0,
             100_000,
-            "The most that a busy server waits between its rounds of log writes and messages to peers"),
+            "How often a busy server proposes the writes that it has gathered; more saves packets and syncs, and slows writes"),
     CHECKPOINT_MS("checkpoint.ms", 500, 10, 60_000, "Time between checkpoints"),
     THREADS(
             "threads",

@@ -29,7 +29,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Logs the steps that homes send to a ground range, in one entry a pulse, and replies once they are complete, even if they changed nothing.
+ * Logs the steps that homes send to a ground range, in one entry a batch, and replies once they are complete, even if they changed nothing.
  */
 public final class StepService {
     private static final long SURVEY_NANOS = 200_000_000;
@@ -86,7 +86,7 @@ public final class StepService {
     private Gathering gather(long range) {
         Gathering gathering = new Gathering();
         byRange.put(range, gathering);
-        replicas.pulse.add(() -> {
+        replicas.batcher.add(() -> {
             byRange.remove(range, gathering);
             take(range, gathering.calls);
         });

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers what the turns of one home have to log into an entry a pulse, and hands each its decision. */
+/** Gathers what the turns of one home have to log into entries, and hands each its decision. */
 final class HomeLog {
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final long QUIET_NANOS = 1_000_000_000L;
@@ -99,7 +99,7 @@ final class HomeLog {
     private void flushSoon() {
         if (!flushDue) {
             flushDue = true;
-            home.replicas.pulse.add(this::flush);
+            home.replicas.batcher.add(this::flush);
         }
     }
 

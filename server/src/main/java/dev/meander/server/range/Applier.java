@@ -39,7 +39,7 @@ final class Applier {
                 && replica.standing == Standing.ACTIVE
                 && !replica.isQuarantined()
                 && !replicas.residency.isLoading(replica)) {
-            if (applied > before && replicas.rounds.isSliceOver()) {
+            if (applied > before && replicas.scheduler.isSliceOver()) {
                 replica.wake();
                 return;
             }

@@ -131,7 +131,7 @@ public final class Leadership {
         if (index != 0) {
             unapplied.add(new Proposal(index, command, complete, lost));
             unappliedBytes += command.getSerializedSize();
-            replica.replicas().pulse.proposed();
+            replica.replicas().batcher.proposed();
             replica.wake();
         }
         return index != 0;
@@ -297,7 +297,7 @@ public final class Leadership {
         long complete = grantor.complete();
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
-            replica.replicas().pulse.settled(1);
+            replica.replicas().batcher.settled(1);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -366,7 +366,7 @@ public final class Leadership {
     }
 
     void end() {
-        replica.replicas().pulse.settled(incomplete.size() + unapplied.size());
+        replica.replicas().batcher.settled(incomplete.size() + unapplied.size());
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());

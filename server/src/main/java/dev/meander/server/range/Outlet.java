@@ -11,6 +11,7 @@ import dev.meander.wire.RaftState;
 /** Takes what a replica's Raft member emits to the peers and the disk, and holds back a follower that lags. */
 final class Outlet implements Output {
     private static final long MAX_BEHIND_BYTES = 4 << 20;
+    private static final long SLOW_TRIP_NANOS = 1_000_000;
 
     private final Replica replica;
     private final Raft raft;
@@ -52,7 +53,9 @@ final class Outlet implements Output {
                 || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
             return Offers.NONE;
         }
-        if (replica.replicas().pacer.isFrugal()) {
+        // Syncing before sending costs the time of one sync, and saves half of the messages.
+        if (replica.peers().roundTripNanos()
+                > Math.max(SLOW_TRIP_NANOS, replica.replicas().syncs.usualNanos())) {
             return Offers.WITH_ENTRIES;
         }
         // Only readers are waited for.

@@ -18,6 +18,9 @@ import java.util.Map;
 /** Gathers what all ranges have to say to each other server into one message, and sends it when it is due. */
 final class Peers {
     private static final int MAX_BATCH_BYTES = 2 << 20;
+    /** The two clocks differ in rate, so an echo that was held for longer would blur the round trip. */
+    private static final long MAX_HELD_NANOS = 50_000_000;
+
     private static final long RECONNECT_NANOS = 3_000_000_000L;
 
     private final Replicas replicas;
@@ -25,6 +28,7 @@ final class Peers {
     private final Cadence cadence;
     private final Map<Long, Peer> peers = new HashMap<>();
     private final List<Peer> waiting = new ArrayList<>();
+    private final Median roundTrip = new Median();
     private boolean stopping;
 
     Peers(Replicas replicas) {
@@ -82,11 +86,16 @@ final class Peers {
             return false;
         }
         long echoNanos = batch.getEchoBoot() == replicas.rollback.boot() ? batch.getEchoNanos() : 0;
-        if (echoNanos != 0) {
-            replicas.pacer.echoed(now - echoNanos, batch.getHeldNanos());
+        if (echoNanos != 0 && batch.getHeldNanos() < MAX_HELD_NANOS) {
+            roundTrip.add(now - echoNanos - batch.getHeldNanos());
         }
         get(batch.getFrom()).heard(batch, echoNanos, now, replicas.ticks());
         return true;
+    }
+
+    /** From this loop to a usual peer's and back. */
+    long roundTripNanos() {
+        return roundTrip.nanos();
     }
 
     boolean isFull(long node) {
@@ -179,7 +188,6 @@ final class Peers {
     private void transmit(Peer peer) {
         PeerBatch.Builder batch = peer.batch;
         peer.batch = null;
-        replicas.pacer.sent(peer.batchBytes);
         peer.batchBytes = 0;
         peer.dueOnTick = false;
         String address = services.addressOf(peer.node);

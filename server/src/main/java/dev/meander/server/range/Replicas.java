@@ -54,9 +54,8 @@ public final class Replicas {
     final RangeState.Factory states;
     final Cadence cadence;
     final Syncs syncs;
-    final Pacer pacer;
-    final Rounds rounds;
-    public final Pulse pulse;
+    final ReplicaScheduler scheduler;
+    public final ProposalBatcher batcher;
     final Persistence persistence;
     public final RollbackDetector rollback;
     final Peers peers;
@@ -85,10 +84,9 @@ public final class Replicas {
         this.states = states;
         this.cadence = Cadence.of(services.settings());
         this.syncs = new Syncs(services.loop(), cadence);
-        long maxPaceMicros = services.settings().get(Setting.PACE_MICROS);
-        this.pacer = new Pacer(maxPaceMicros * 1000, syncs::usualNanos);
-        this.rounds = new Rounds(services.loop(), new RoundOutput());
-        this.pulse = new Pulse(services.loop(), services.clock(), maxPaceMicros, pacer::paceNanos, rounds::addTask);
+        this.scheduler = new ReplicaScheduler(services.loop(), new RoundOutput());
+        this.batcher = new ProposalBatcher(
+                services.loop(), services.clock(), services.settings().get(Setting.PACE_MICROS), scheduler::addTask);
         this.rollback = new RollbackDetector(
                 new DiskOwner(disk, refuse),
                 services.settings(),
@@ -225,14 +223,13 @@ public final class Replicas {
 
     /** Runs the task once the input already read has been handled, just before messages and the log are written. */
     public void beforeFlush(Runnable task) {
-        rounds.addTask(task);
+        scheduler.addTask(task);
     }
 
     public void tick() {
         long now = services.loop().nanos();
         boolean turn = ++ticks % cadence.turn() == 0;
         strain.tick(now);
-        pacer.tick(strain.busy());
         rollback.tick(now);
         syncs.tick();
         boolean all = !peers.tick(now) || turn;
@@ -413,7 +410,7 @@ public final class Replicas {
     void wake(Replica replica) {
         if (!replica.awake) {
             replica.awake = true;
-            rounds.addTurn(() -> {
+            scheduler.addTurn(() -> {
                 replica.awake = false;
                 if (replica.standing == Standing.ACTIVE) {
                     replica.advance();
@@ -423,7 +420,7 @@ public final class Replicas {
     }
 
     void flushSoon() {
-        rounds.beginSoon();
+        scheduler.beginSoon();
     }
 
     private Replica add(Replica replica) {
@@ -513,20 +510,14 @@ public final class Replicas {
         }
     }
 
-    private final class RoundOutput implements Rounds.Output {
-        @Override
-        public long waitNanos(long nowNanos) {
-            return pacer.waitNanos(nowNanos);
-        }
-
+    private final class RoundOutput implements ReplicaScheduler.Output {
         @Override
         public boolean deliverToSelf() {
             return peers.deliverToSelf(inbox);
         }
 
         @Override
-        public void send(long nowNanos) {
-            pacer.round(nowNanos);
+        public void send() {
             persistence.flushLog();
             peers.flush();
         }

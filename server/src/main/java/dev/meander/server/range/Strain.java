@@ -95,7 +95,7 @@ public final class Strain {
         boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
         lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
         tickNanos = nowNanos;
-        crowdShare = busy > LEAST_BUSY && replicas.pacer.roundTripNanos() > CHOKED_NANOS
+        crowdShare = busy > LEAST_BUSY && replicas.peers.roundTripNanos() > CHOKED_NANOS
                 ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
                 : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);
         if (nowNanos - periodNanos >= PERIOD_NANOS) {

@@ -10,12 +10,12 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class PulseTest {
+class ProposalBatcherTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
     private final List<Long> waits = new ArrayList<>();
     private final List<Long> moments = new ArrayList<>();
-    private Pulse pulse = new Pulse(host, clock, 10_000, () -> 200_000, host);
+    private ProposalBatcher batcher = new ProposalBatcher(host, clock, 2000, host);
 
     @Test
     void aLoneWriterNeverWaitsHoweverFast() {
@@ -32,7 +32,7 @@ class PulseTest {
     }
 
     @Test
-    void aCrowdProposesOnTheSharedClockAndWaitsOnePulseAtMost() {
+    void aCrowdProposesOnTheSharedClockAndWaitsOnePeriodAtMost() {
         clock.observe(clock.now() + 777);
         write(1000, 110, 1000);
 
@@ -49,16 +49,8 @@ class PulseTest {
     }
 
     @Test
-    void aLongestPaceOfZeroTurnsItOff() {
-        pulse = new Pulse(host, clock, 0, () -> 0, host);
-        write(1000, 110, 1000);
-
-        assertThat(waits).hasSize(1000).containsOnly(0L);
-    }
-
-    @Test
-    void soDoRoundsThatAreAPulseApartAnyway() {
-        pulse = new Pulse(host, clock, 10_000, () -> 2_000_000, host);
+    void aPeriodOfZeroTurnsItOff() {
+        batcher = new ProposalBatcher(host, clock, 0, host);
         write(1000, 110, 1000);
 
         assertThat(waits).hasSize(1000).containsOnly(0L);
@@ -68,11 +60,11 @@ class PulseTest {
         for (int i = 0; i < count; i++) {
             host.schedule(i * apartMicros * 1000, () -> {
                 long added = clock.now();
-                pulse.add(() -> {
+                batcher.add(() -> {
                     waits.add(clock.now() - added);
                     moments.add(clock.now());
-                    pulse.proposed();
-                    host.schedule(openMicros * 1000, () -> pulse.settled(1));
+                    batcher.proposed();
+                    host.schedule(openMicros * 1000, () -> batcher.settled(1));
                 });
             });
         }

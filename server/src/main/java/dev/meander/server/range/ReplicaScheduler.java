@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
  * Runs what a server's replicas have to do, and then has its results written and sent together. The work is done in
  * slices, between which the loop reads its input and answers queries: after a failure, seconds of writes come at once.
  */
-final class Rounds {
+final class ReplicaScheduler {
     private static final long SLICE_NANOS = 300_000;
     /** On a saturated loop the work gets a quarter of the time. With half, a burst of it would queue up the queries. */
     private static final int WAIT_PER_SLICE = 3;
@@ -15,13 +15,10 @@ final class Rounds {
     private static final long MAX_HOLD_NANOS = 2_000_000;
 
     interface Output {
-        /** Until the next round may be sent; 0 or less if now. */
-        long waitNanos(long nowNanos);
-
         /** Hands this server its messages to itself. False if there were none. */
         boolean deliverToSelf();
 
-        void send(long nowNanos);
+        void send();
     }
 
     private final Loop loop;
@@ -38,7 +35,7 @@ final class Rounds {
     /** Since when the next slice has been waiting for the loop. */
     private long readyNanos;
 
-    Rounds(Loop loop, Output output) {
+    ReplicaScheduler(Loop loop, Output output) {
         this.loop = loop;
         this.output = output;
     }
@@ -62,14 +59,8 @@ final class Rounds {
     void beginSoon() {
         if (!scheduled) {
             scheduled = true;
-            long now = loop.nanos();
-            long wait = output.waitNanos(now);
-            readyNanos = now + Math.max(0, wait);
-            if (wait > 0) {
-                loop.schedule(wait, this::begin);
-            } else {
-                loop.execute(this::begin);
-            }
+            readyNanos = loop.nanos();
+            loop.execute(this::begin);
         }
     }
 
@@ -90,7 +81,7 @@ final class Rounds {
             }
         }
         scheduled = false;
-        output.send(loop.nanos());
+        output.send();
     }
 
     private boolean runNext() {
@@ -112,12 +103,12 @@ final class Rounds {
 
     private void giveWay() {
         long now = loop.nanos();
-        if (now - beganNanos > MAX_HOLD_NANOS && output.waitNanos(now) <= 0) {
+        if (now - beganNanos > MAX_HOLD_NANOS) {
             beganNanos = now;
             while (output.deliverToSelf()) {
                 // They would otherwise leave by the network.
             }
-            output.send(now);
+            output.send();
         }
         readyNanos = loop.nanos();
         loop.executeLast(this::runSlice);

@@ -5,24 +5,22 @@ import dev.meander.server.base.VersionClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 
 /**
- * Says when a server's leaders propose their writes. While writes overlap, they do so only at multiples of a period on
- * the version clock, which all servers share. A range then logs one entry a pulse, and a server's own entries and its
- * peers' reach its disk together, so one sync and one batch of replies serve them all. A lone writer never waits.
+ * Says when a server's leaders propose their writes. This is the only place where a write waits for others to join it:
+ * messages leave as soon as the loop has no more work, and a sync starts as soon as the last one has ended.
+ *
+ * <p>While writes overlap, leaders propose only at multiples of a period on the version clock, which all servers share.
+ * A range then logs one entry a period, and a server's entries, its peers' and their replies travel in a few large
+ * batches with no further waiting. A lone writer never waits.
  */
-public final class Pulse {
-    /** On a fast network an entry is complete within this, so a write takes one pulse at its home and one on the ground. */
-    private static final long PERIOD_MICROS = 2000;
-
+public final class ProposalBatcher {
     private static final double FADE_NANOS = 32e6;
-    /** One overlap for every two pulses. With fewer, waiting would gather nothing. */
+    /** One overlap every 4 ms. With fewer, waiting would gather nothing. */
     private static final double CROWDED_OVERLAPS = 8;
 
     private final Loop loop;
     private final VersionClock clock;
-    private final LongSupplier paceNanos;
     private final Executor round;
     private final long periodMicros;
     private List<Runnable> waiting = new ArrayList<>();
@@ -32,15 +30,14 @@ public final class Pulse {
 
     private long addedNanos;
 
-    Pulse(Loop loop, VersionClock clock, long maxWaitMicros, LongSupplier paceNanos, Executor round) {
+    ProposalBatcher(Loop loop, VersionClock clock, long periodMicros, Executor round) {
         this.loop = loop;
         this.clock = clock;
-        this.paceNanos = paceNanos;
         this.round = round;
-        this.periodMicros = Math.min(PERIOD_MICROS, maxWaitMicros);
+        this.periodMicros = periodMicros;
     }
 
-    /** Runs a task that proposes, in the next round or at the next pulse. */
+    /** Runs a task that proposes, in the next round or at the start of the next period. */
     public void add(Runnable task) {
         long now = loop.nanos();
         overlaps /= 1 + (now - addedNanos) / FADE_NANOS;
@@ -50,8 +47,7 @@ public final class Pulse {
         if (waiting.size() > 1) {
             return;
         }
-        // Rounds that are a pulse apart gather as much by themselves.
-        if (overlaps > CROWDED_OVERLAPS && paceNanos.getAsLong() < periodMicros * 1000) {
+        if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
             long waitMicros = periodMicros - Math.floorMod(clock.now(), periodMicros);
             loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));
         } else {

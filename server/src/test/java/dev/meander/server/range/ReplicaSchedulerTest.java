@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class RoundsTest {
+class ReplicaSchedulerTest {
     private static final long MS = 1_000_000;
 
     private final Host host = new Host();
-    private final Rounds rounds = new Rounds(host, host);
+    private final ReplicaScheduler scheduler = new ReplicaScheduler(host, host);
     private final List<String> events = new ArrayList<>();
 
     @Test
     void briefWorkIsOneRoundWithTasksFirst() {
-        rounds.addTurn(work("turn", 0));
-        rounds.addTask(work("task", 0));
-        host.toSelf.add(() -> rounds.addTurn(work("own message", 0)));
+        scheduler.addTurn(work("turn", 0));
+        scheduler.addTask(work("task", 0));
+        host.toSelf.add(() -> scheduler.addTurn(work("own message", 0)));
         host.execute(work("query", 0));
 
         host.run();
@@ -30,8 +30,8 @@ class RoundsTest {
 
     @Test
     void aQueryOvertakesLongWorkWhoseResultsStillLeaveTogether() {
-        rounds.addTurn(work("first", MS / 2));
-        rounds.addTurn(work("second", MS / 2));
+        scheduler.addTurn(work("first", MS / 2));
+        scheduler.addTurn(work("second", MS / 2));
         host.execute(work("query", 0));
 
         host.run();
@@ -42,22 +42,12 @@ class RoundsTest {
     @Test
     void endlessTasksStarveNeitherTurnsNorMessages() {
         repeat(100);
-        rounds.addTurn(work("turn", 0));
+        scheduler.addTurn(work("turn", 0));
 
         host.run();
 
         assertThat(events.subList(0, 6)).contains("turn", "sent");
         assertThat(events).filteredOn("sent"::equals).hasSizeBetween(30, 50);
-    }
-
-    @Test
-    void longWorkKeepsToThePace() {
-        host.paceNanos = 20 * MS;
-        repeat(100);
-
-        host.run();
-
-        assertThat(events).filteredOn("sent"::equals).hasSizeBetween(5, 6);
     }
 
     @Test
@@ -81,7 +71,7 @@ class RoundsTest {
 
     private void repeat(int times) {
         if (times > 0) {
-            rounds.addTask(() -> {
+            scheduler.addTask(() -> {
                 work("task", MS).run();
                 repeat(times - 1);
             });
@@ -95,22 +85,15 @@ class RoundsTest {
         };
     }
 
-    private final class Host implements Loop, Rounds.Output {
+    private final class Host implements Loop, ReplicaScheduler.Output {
         final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
         final ArrayDeque<Runnable> toSelf = new ArrayDeque<>();
         long now;
-        long paceNanos;
-        long nextRoundNanos;
 
         void run() {
             while (!deferred.isEmpty()) {
                 deferred.remove().run();
             }
-        }
-
-        @Override
-        public long waitNanos(long nowNanos) {
-            return nextRoundNanos - nowNanos;
         }
 
         @Override
@@ -123,9 +106,8 @@ class RoundsTest {
         }
 
         @Override
-        public void send(long nowNanos) {
+        public void send() {
             events.add("sent");
-            nextRoundNanos = nowNanos + paceNanos;
         }
 
         @Override
