@@ -47,14 +47,12 @@ public final class StepService {
     private final Services services;
     private final Replicas replicas;
     private final Map<Long, Gathering> byRange = new HashMap<>();
-    private final StepCredits credits;
     private long surveyedNanos = Long.MIN_VALUE / 2;
     private boolean allWritable;
 
     public StepService(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
-        this.credits = new StepCredits(services.loop().nanos());
     }
 
     /** The key whose owner must take this step. */
@@ -74,7 +72,6 @@ public final class StepService {
             take(range, List.of(call));
             return;
         }
-        credits.received(request, services.loop().nanos());
         Gathering gathering = byRange.get(range);
         if (gathering == null || gathering.bytes >= FULL_BYTES) {
             gathering = gather(range);
@@ -142,8 +139,7 @@ public final class StepService {
         int next = 0;
         int forwards = 0;
         for (Call call : calls) {
-            StepReply.Builder part =
-                    StepReply.newBuilder().setFloor(all.getFloor()).setCreditBytes(credits.finished(call.request));
+            StepReply.Builder part = StepReply.newBuilder().setFloor(all.getFloor());
             for (int i = 0; i < call.request.getStepsCount(); i++) {
                 StepReply.Result result = all.getResults(next++);
                 part.addResults(result);

@@ -17,8 +17,10 @@ import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +52,7 @@ final class GroundCaller {
 
     private final Map<Long, GroundLink> links = new LinkedHashMap<>();
     private final List<GroundTarget> due = new ArrayList<>();
+    private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
     private boolean flushDue;
 
     GroundCaller(Services services, Replicas replicas, StepService local, WriteRoom room) {
@@ -152,6 +155,11 @@ final class GroundCaller {
         flushSoon();
     }
 
+    void flushSoon(GroundLink link) {
+        dueLinks.add(link);
+        flushSoon();
+    }
+
     /** The link to a server of this range. Null for this server, which needs none. */
     @Nullable
     GroundLink link(long node, Members range) {
@@ -163,13 +171,13 @@ final class GroundCaller {
         return link;
     }
 
-    void call(@Nullable GroundLink link, StepRequest.Builder request, Consumer<Message> onReply) {
+    void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
         if (link == null) {
             local.handle(request.build(), reply -> replicas.beforeFlush(() -> onReply.accept(reply.build())));
             return;
         }
         long sentNanos = services.loop().nanos();
-        link.call(request, reply -> {
+        link.call(request, stepBytes, reply -> {
             allWritableNanos.compute(
                     link.node, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
             onReply.accept(reply);
@@ -243,8 +251,11 @@ final class GroundCaller {
         List<GroundTarget> flushing = List.copyOf(due);
         due.clear();
         flushing.forEach(GroundTarget::flush);
+        List<GroundLink> used = List.copyOf(dueLinks);
+        dueLinks.clear();
+        used.forEach(GroundLink::flush);
         flushDue = false;
-        if (!due.isEmpty()) {
+        if (!due.isEmpty() || !dueLinks.isEmpty()) {
             flushSoon();
         }
     }

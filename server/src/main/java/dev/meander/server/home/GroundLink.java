@@ -6,62 +6,65 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepRequest;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Carries the calls of this server's homes to one other server, and notices when that server falls silent. Steps are
- * answered only once they are complete, so their delay proves nothing. A call without steps is <i>quick</i>: it is answered
- * at once. The server is silent if it has owed such an answer for long, and said nothing else. Then only pings go.
+ * Carries the calls of this server's homes to one other server, for all its ranges. While that server is behind with
+ * its reading they go in spaced bursts, which share their packets. While it is silent only pings go.
  */
 final class GroundLink implements Detour.Traveller {
-    private static final long WATCH_NANOS = 250_000_000;
+    /** What a packet and a further call in it cost their receiver, in bytes of steps. */
+    private static final int PACKET_BYTES = 2048;
+
+    private static final int CALL_BYTES = 256;
+    private static final long WATCH_NANOS = 500_000_000;
     private static final long SEEK_NANOS = 600_000_000;
-    private static final long MIN_PATIENCE_NANOS = 400_000_000;
-    private static final long MAX_PATIENCE_NANOS = 1_500_000_000;
     private static final long MIN_PING_GAP_NANOS = 100_000_000;
     private static final long MAX_PING_GAP_NANOS = 1_000_000_000L;
     private static final long WANTED_NANOS = 1_000_000_000L;
     private static final long FORGET_NANOS = 60_000_000_000L;
-    private static final long LONG_AGO = Long.MIN_VALUE / 2;
-    private static final long NEVER = Long.MAX_VALUE;
 
-    private record Sent(long number, long nanos, boolean quick) {}
+    private record Question(StepRequest.Builder request, Consumer<Message> onReply) {}
 
     final long node;
     final Detour detour;
 
     private final Services services;
     private final GroundCaller caller;
-    private final Map<Sent, Consumer<Message>> awaited = new LinkedHashMap<>();
-    /** The calls after the last that has been answered. A link keeps its order, so all earlier ones have been read. */
-    private final ArrayDeque<Sent> unread = new ArrayDeque<>();
+    private final LinkWindow window = new LinkWindow();
+    private final Map<LinkWindow.Sent, Consumer<Message>> awaited = new LinkedHashMap<>();
+    private final List<Question> questions = new ArrayList<>();
+    private final Set<GroundTarget> waiting = new LinkedHashSet<>();
     /** Those of some range on the server, which are likely to reach it. */
     private Members neighbours = Members.getDefaultInstance();
 
-    private long calls;
     private long wantedNanos;
-    private long pingedNanos = LONG_AGO;
-    private long heardNanos = LONG_AGO;
-    private long delayNanos;
-    /** When an unread call failed on its way, if nothing has been heard since. */
-    private long lostNanos = NEVER;
+    private long pingedNanos = Long.MIN_VALUE / 2;
+    /** The bytes for each range in the burst that the next flush sends, or 0 if there is none. */
+    private long share;
+
+    private boolean sentInFlush;
+    private long wakeNanos = Long.MAX_VALUE;
 
     GroundLink(Services services, GroundCaller caller, long node) {
         this.services = services;
         this.caller = caller;
         this.node = node;
         this.detour = new Detour(services, node, this);
+        window.shareAmong(services.map().serverCount());
     }
 
     void wantedFor(Members members) {
         long now = services.loop().nanos();
-        if (now - wantedNanos > WANTED_NANOS && isUntested(now) && awaited.isEmpty()) {
+        if (window.isSilent(now) && isUntested(now) && now - wantedNanos > WANTED_NANOS && awaited.isEmpty()) {
             // Or a server that has long been back would count against a range's majority without being asked.
-            reset();
+            window.reset();
         }
         neighbours = members;
         wantedNanos = now;
@@ -69,47 +72,18 @@ final class GroundLink implements Detour.Traveller {
 
     @Override
     public boolean isSilent() {
-        return lostNanos != NEVER || silenceNanos(services.loop().nanos()) > patienceNanos();
+        return window.isSilent(services.loop().nanos());
     }
 
     @Override
     public void rerouted() {
-        reset();
+        window.reset();
         List.copyOf(awaited.keySet()).forEach(this::giveUp);
+        wake();
     }
 
     boolean mayRelay() {
         return detour.isDirect() && (!isSilent() || isUntested(services.loop().nanos()));
-    }
-
-    boolean isForgotten(long nowNanos) {
-        return nowNanos - wantedNanos > FORGET_NANOS;
-    }
-
-    void call(StepRequest.Builder request, Consumer<Message> onReply) {
-        if (isSilent()) {
-            mindSilence(services.loop().nanos());
-            services.loop().execute(() -> onReply.accept(silence(Failure.Code.NOT_SENT)));
-        } else {
-            awaited.put(send(request), onReply);
-        }
-    }
-
-    void tick(long nowNanos) {
-        detour.tick(nowNanos);
-        if (!awaited.isEmpty()) {
-            awaited.keySet().stream()
-                    .filter(call -> call.quick && nowNanos - call.nanos > patienceNanos())
-                    .toList()
-                    .forEach(this::giveUp);
-        }
-        if (isSilent()) {
-            mindSilence(nowNanos);
-        } else if (!awaited.isEmpty()
-                && owedNanos() == NEVER
-                && nowNanos - (unread.isEmpty() ? heardNanos : unread.getFirst().nanos) > WATCH_NANOS) {
-            send(Detour.ping());
-        }
     }
 
     /** A silence that has not been tested lately may be over. */
@@ -117,76 +91,152 @@ final class GroundLink implements Detour.Traveller {
         return nowNanos - pingedNanos > 2 * MAX_PING_GAP_NANOS;
     }
 
-    /** Since when a quick answer has been owed, or {@link #NEVER}. */
-    private long owedNanos() {
-        for (Sent call : unread) {
-            if (call.quick) {
-                return Math.min(lostNanos, call.nanos);
+    boolean isForgotten(long nowNanos) {
+        return nowNanos - wantedNanos > FORGET_NANOS;
+    }
+
+    /** The bytes of steps that one range may send in this flush. The last step may pass it. */
+    long room() {
+        return share > 0 ? share : window.room(services.loop().nanos());
+    }
+
+    /** The target is flushed once there is room. */
+    void await(GroundTarget target) {
+        waiting.add(target);
+        caller.flushSoon(this);
+    }
+
+    /** Steps go at once, so they need {@link #room}. A request without any waits its turn. */
+    void call(StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
+        if (request.getStepsCount() == 0) {
+            questions.add(new Question(request, onReply));
+        } else {
+            awaited.put(send(request, stepBytes), onReply);
+        }
+        caller.flushSoon(this);
+    }
+
+    /** After the ranges have sent their steps. */
+    void flush() {
+        long now = services.loop().nanos();
+        if (!questions.isEmpty() && (sentInFlush || window.mayAsk(now))) {
+            questions.forEach(question -> awaited.put(send(question.request, 0), question.onReply));
+            questions.clear();
+        }
+        if (sentInFlush && window.wantsPing(now)) {
+            send(Detour.ping(), 0);
+        }
+        share = 0;
+        sentInFlush = false;
+        if (window.isSilent(now)) {
+            mindSilence(now);
+        } else {
+            wake();
+        }
+    }
+
+    void tick(long nowNanos) {
+        detour.tick(nowNanos);
+        window.shareAmong(services.map().serverCount());
+        if (window.owesReply() || !awaited.isEmpty()) {
+            awaited.keySet().stream()
+                    .filter(call -> call.quick() && nowNanos - call.nanos() > window.patienceNanos())
+                    .toList()
+                    .forEach(this::giveUp);
+            if (window.isSilent(nowNanos)) {
+                mindSilence(nowNanos);
+            } else if (!window.owesReply() && window.quietNanos(nowNanos) > WATCH_NANOS) {
+                pingAlone();
             }
         }
-        return lostNanos;
-    }
-
-    private long silenceNanos(long nowNanos) {
-        return Math.max(0, nowNanos - Math.max(owedNanos(), heardNanos));
-    }
-
-    private long patienceNanos() {
-        return Math.clamp(3 * delayNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
     }
 
     private void mindSilence(long nowNanos) {
-        long silence = silenceNanos(nowNanos);
+        long silence = window.silenceNanos(nowNanos);
         if ((nowNanos - wantedNanos < WANTED_NANOS || !awaited.isEmpty())
                 && nowNanos - pingedNanos >= Math.clamp(silence / 2, MIN_PING_GAP_NANOS, MAX_PING_GAP_NANOS)) {
-            send(Detour.ping());
+            pingAlone();
             if (silence >= SEEK_NANOS) {
                 detour.seek(caller.relaysTo(node, neighbours));
             }
         }
+        List<Question> unsent = List.copyOf(questions);
+        questions.clear();
+        unsent.forEach(question -> question.onReply.accept(silence(Failure.Code.NOT_SENT)));
     }
 
-    private Sent send(StepRequest.Builder request) {
-        Sent call = new Sent(++calls, services.loop().nanos(), request.getStepsCount() == 0);
-        unread.add(call);
-        pingedNanos = call.quick ? call.nanos : pingedNanos;
+    private void pingAlone() {
+        send(Detour.ping(), 0);
+        sentInFlush = false;
+    }
+
+    private LinkWindow.Sent send(StepRequest.Builder request, int stepBytes) {
+        long now = services.loop().nanos();
+        boolean quick = request.getStepsCount() == 0;
+        LinkWindow.Sent call = window.sent(now, stepBytes + (sentInFlush ? CALL_BYTES : PACKET_BYTES), quick);
+        sentInFlush = true;
+        pingedNanos = quick ? now : pingedNanos;
         detour.call(
                 request,
-                call.quick
-                        ? Detour.PING_TIMEOUT_NANOS
-                        : services.map().failover().callNanos(),
+                quick ? Detour.PING_TIMEOUT_NANOS : services.map().failover().callNanos(),
                 reply -> replied(call, reply));
         return call;
     }
 
-    private void replied(Sent call, Message reply) {
-        long now = services.loop().nanos();
-        if (!Detour.isLost(reply)) {
-            heardNanos = now;
-            lostNanos = NEVER;
-            delayNanos = call.quick ? now - call.nanos : Math.min(delayNanos, now - call.nanos);
-            while (!unread.isEmpty() && unread.getFirst().number <= call.number) {
-                unread.remove();
-            }
-        } else if (unread.contains(call)) {
-            lostNanos = Math.min(owedNanos(), now);
-            unread.remove(call);
+    private void replied(LinkWindow.Sent call, Message reply) {
+        if (Detour.isLost(reply)) {
+            window.failed(call, services.loop().nanos());
+        } else {
+            window.answered(call, services.loop().nanos());
         }
         Consumer<Message> onReply = awaited.remove(call);
         if (onReply != null) {
             onReply.accept(reply);
         }
+        wake();
     }
 
-    private void reset() {
-        unread.clear();
-        lostNanos = NEVER;
-    }
-
-    private void giveUp(Sent call) {
+    private void giveUp(LinkWindow.Sent call) {
         Consumer<Message> onReply = awaited.remove(call);
         if (onReply != null) {
             onReply.accept(silence(Failure.Code.IN_DOUBT));
+        }
+    }
+
+    /** Begins a burst, if anything waits and there is room. All ranges get the same share, so none is starved. */
+    private void wake() {
+        long now = services.loop().nanos();
+        if (!waiting.isEmpty() && share == 0) {
+            long room = window.room(now);
+            if (room > 0) {
+                share = Math.max(1, room / waiting.size());
+                waiting.forEach(GroundTarget::flushSoon);
+                waiting.clear();
+                caller.flushSoon(this);
+            } else if (now < window.stepsDueNanos()) {
+                wakeBy(window.stepsDueNanos(), now);
+            } else if (!window.owesReply()) {
+                pingAlone();
+            }
+        }
+        if (!questions.isEmpty()) {
+            if (window.mayAsk(now)) {
+                caller.flushSoon(this);
+            } else if (!window.owesReply()) {
+                wakeBy(window.questionsDueNanos(), now);
+            }
+        }
+    }
+
+    private void wakeBy(long nanos, long nowNanos) {
+        if (nanos < wakeNanos) {
+            wakeNanos = nanos;
+            services.loop().schedule(nanos - nowNanos, () -> {
+                if (wakeNanos == nanos) {
+                    wakeNanos = Long.MAX_VALUE;
+                    wake();
+                }
+            });
         }
     }
 

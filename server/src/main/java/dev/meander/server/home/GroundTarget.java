@@ -26,23 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class GroundTarget {
     private static final long LATELY_NANOS = 2_500_000_000L;
     private static final int MAX_REQUEST_BYTES = 256 << 10;
-    /** Beyond these, steps wait for a reply, so a slow range gets fewer and larger calls. */
-    private static final int MAX_CALLS = 8;
-    /** What a call costs its receiver beside its steps, in bytes of steps. */
-    private static final int CALL_BYTES = 2048;
-    /** The credit that every server has without asking. */
-    private static final int STANDING_BYTES = 4 * CALL_BYTES;
-
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
         final long node;
         final long sentNanos;
         final List<Step> steps;
-        final int bytes;
 
-        Call(long node, long sentNanos, List<Step> steps, int bytes) {
-            this.bytes = bytes;
+        Call(long node, long sentNanos, List<Step> steps) {
             this.node = node;
             this.sentNanos = sentNanos;
             this.steps = steps;
@@ -52,6 +43,7 @@ final class GroundTarget {
     private final Services services;
     private final GroundCaller caller;
     private final GroundLeader leader;
+    private final GroundPace pace = new GroundPace();
     private final Admission admission = new Admission();
     private final List<Call> calls = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
@@ -68,9 +60,6 @@ final class GroundTarget {
     private long answeredNanos;
 
     private long probedNanos = LONG_AGO;
-    /** How much the range's leader lets this server have in flight. The last step may pass it. */
-    private long creditBytes;
-
     private boolean due;
     private boolean probing;
 
@@ -136,7 +125,7 @@ final class GroundTarget {
                 && !probing
                 && !leader.isLost()
                 && isSilent(leader.node())
-                && nowNanos - probedNanos > (nowNanos - calls.getFirst().sentNanos) / 8) {
+                && pace.suspects(calls.getFirst().sentNanos, probedNanos, nowNanos)) {
             sendProbe(leader.nextVoter(hint));
         }
     }
@@ -146,7 +135,7 @@ final class GroundTarget {
         if (leader.isResting()) {
             return;
         }
-        if (!steps.isEmpty() && !leader.isLost()) {
+        if (!steps.isEmpty() && !leader.isLost() && mayCall()) {
             sendWhatFits();
         }
         if (!probing && !leader.isResting() && (!probes.isEmpty() || (leader.isLost() && !steps.isEmpty()))) {
@@ -156,6 +145,14 @@ final class GroundTarget {
 
     private long id() {
         return hint.getRange().getId();
+    }
+
+    private boolean mayCall() {
+        return calls.isEmpty()
+                || pace.mayCall(
+                        calls.getFirst().sentNanos,
+                        calls.getLast().sentNanos,
+                        services.loop().nanos());
     }
 
     private void survey() {
@@ -186,7 +183,7 @@ final class GroundTarget {
     /** Steps on their way to any other node will not be answered in time. */
     private void lead(long node) {
         if (node != leader.node()) {
-            creditBytes = 0;
+            pace.leaderChanged();
         }
         leader.found(node);
         cause = null;
@@ -203,42 +200,36 @@ final class GroundTarget {
 
     private void sendWhatFits() {
         GroundLink link = link(leader.node());
-        if (link != null && link.isSilent()) {
-            if (calls.isEmpty()) {
-                leader.missed(leader.nextVoter(hint), !probes.isEmpty());
-            }
+        if (calls.isEmpty() && isSilent(leader.node())) {
+            leader.missed(leader.nextVoter(hint), !probes.isEmpty());
             return;
         }
-        long flying = 0;
-        for (Call call : calls) {
-            flying += call.bytes;
-        }
-        long allowed = Math.max(creditBytes, STANDING_BYTES);
         int sent = 0;
-        while (sent < steps.size() && calls.size() < MAX_CALLS && flying < allowed) {
+        for (long room = link == null ? Long.MAX_VALUE : link.room(); room > 0 && sent < steps.size(); ) {
             int from = sent;
-            int bytes = CALL_BYTES;
-            do {
+            int bytes = 0;
+            while (sent < steps.size() && bytes < Math.min(room, MAX_REQUEST_BYTES)) {
                 bytes += steps.get(sent++).change().getSerializedSize();
-            } while (sent < steps.size() && bytes < Math.min(allowed - flying + CALL_BYTES, MAX_REQUEST_BYTES));
-            flying += bytes;
-            // The steps that stay behind are taken to be like those that go.
-            long waiting = (long) (bytes - CALL_BYTES) * (steps.size() - sent) / (sent - from);
-            sendSteps(link, List.copyOf(steps.subList(from, sent)), bytes, flying + waiting);
+            }
+            room -= bytes;
+            sendSteps(link, List.copyOf(steps.subList(from, sent)), bytes);
         }
         steps.subList(0, sent).clear();
+        if (link != null && !steps.isEmpty()) {
+            link.await(this);
+        }
     }
 
     private @Nullable GroundLink link(long to) {
         return caller.link(to, hint.getRange().getMembers());
     }
 
-    private void sendSteps(@Nullable GroundLink link, List<Step> batch, int bytes, long demandBytes) {
-        Call call = new Call(leader.node(), services.loop().nanos(), batch, bytes);
+    private void sendSteps(@Nullable GroundLink link, List<Step> batch, int bytes) {
+        Call call = new Call(leader.node(), services.loop().nanos(), batch);
         calls.add(call);
-        StepRequest.Builder request = request(batch.getFirst().key()).setDemandBytes(demandBytes);
+        StepRequest.Builder request = request(batch.getFirst().key());
         batch.forEach(step -> request.addSteps(step.change()));
-        caller.call(link, request, reply -> {
+        caller.call(link, request, bytes, reply -> {
             if (!calls.remove(call)) {
                 return;
             }
@@ -255,7 +246,7 @@ final class GroundTarget {
         long now = services.loop().nanos();
         heardNanos = Math.max(heardNanos, call.sentNanos);
         answeredNanos = now;
-        creditBytes = reply.getCreditBytes();
+        pace.answered(call.sentNanos, now);
         reply.getHintsList().forEach(services.map()::learn);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
@@ -278,7 +269,7 @@ final class GroundTarget {
     private void sendProbe(long asked) {
         probing = true;
         probedNanos = services.loop().nanos();
-        caller.call(link(asked), request(key), reply -> probed(asked, reply));
+        caller.call(link(asked), request(key), 0, reply -> probed(asked, reply));
     }
 
     private void probed(long asked, Message reply) {
