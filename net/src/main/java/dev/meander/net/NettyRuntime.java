@@ -114,6 +114,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public int processors() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
     public void runTogether(List<Runnable> tasks) {
         helpers.run(tasks);
     }

@@ -36,6 +36,11 @@ public interface Loop extends Executor {
         execute(task);
     }
 
+    /** How many threads could run at once. */
+    default int processors() {
+        return 1;
+    }
+
     /** From the loop only. Runs the tasks, on several threads if it has them, and returns when all have ended. */
     default void runTogether(List<Runnable> tasks) {
         tasks.forEach(Runnable::run);

@@ -54,8 +54,8 @@ public final class Settings {
     }
 
     /** Threads that apply entries, the loop among them. A round seldom has work for more than four. */
-    public int applyThreads() {
-        return Math.clamp((queryThreads() + 1) / 2, 1, 4);
+    public int applyThreads(int processors) {
+        return Math.clamp((get(Setting.THREADS) > 0 ? get(Setting.THREADS) : processors) / 2, 1, 4);
     }
 
     public Policy placement() {

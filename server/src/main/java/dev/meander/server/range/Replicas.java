@@ -66,6 +66,10 @@ public final class Replicas {
 
     private final SnapshotReceiver snapshotReceiver;
     private final Inbox inbox;
+    private final ParallelApply parallelApply;
+    /** The replicas that have been woken since any last took a turn. None is in it twice. */
+    private final List<Replica> woken = new ArrayList<>();
+
     private final Map<Long, Replica> byId = new HashMap<>();
     private final TreeMap<Key, Replica> byStart = new TreeMap<>();
     /** The last replica id of each range that has been removed from here, so that no late message revives it. */
@@ -99,6 +103,9 @@ public final class Replicas {
         this.strain = new Strain(this);
         this.snapshotSender = new SnapshotSender(this);
         this.snapshotReceiver = new SnapshotReceiver(this);
+        this.parallelApply = new ParallelApply(
+                services.loop(),
+                services.settings().applyThreads(services.loop().processors()));
         this.inbox = new Inbox(this);
         this.removed = saved.removed();
         for (ReplicaRecord record : saved.replicas()) {
@@ -410,13 +417,31 @@ public final class Replicas {
     void wake(Replica replica) {
         if (!replica.awake) {
             replica.awake = true;
+            woken.add(replica);
             scheduler.addTurn(() -> {
+                applyTogether();
                 replica.awake = false;
                 if (replica.standing == Standing.ACTIVE) {
                     replica.advance();
                 }
             });
         }
+    }
+
+    /** Before the first of the woken replicas takes its turn. */
+    private void applyTogether() {
+        if (woken.size() > 1 && parallelApply.hasThreads()) {
+            long now = services.loop().nanos();
+            List<ParallelApply.Job> jobs = new ArrayList<>(woken.size());
+            for (Replica replica : woken) {
+                ParallelApply.Job job = replica.applyJob(now);
+                if (job != null) {
+                    jobs.add(job);
+                }
+            }
+            parallelApply.run(jobs, persistence.changes());
+        }
+        woken.clear();
     }
 
     void flushSoon() {
