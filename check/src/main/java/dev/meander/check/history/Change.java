@@ -1,6 +1,7 @@
 package dev.meander.check.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,13 @@ public record Change(
 
         public static Extras patch(Map<String, Object> fields, String... removed) {
             return new Extras(true, fields, List.of(removed), List.of(), 0);
+        }
+
+        /** With a null for each that is removed. */
+        public Map<String, @Nullable Object> sentFields() {
+            Map<String, @Nullable Object> sent = new HashMap<>(fields);
+            removed.forEach(name -> sent.put(name, null));
+            return sent;
         }
 
         public Extras onlyIf(Where... conditions) {

@@ -2,8 +2,10 @@ package dev.meander.check.history;
 
 import dev.meander.check.history.Place.Vector;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A star about a centre, perhaps with a smaller one as its hole. Each edge is a great circle, and is the only one in
@@ -24,6 +26,15 @@ public record Polygon(Place centre, List<List<Place>> rings) {
         return IntStream.range(0, corners)
                 .mapToObj(i -> centre.towards(
                         2 * Math.PI * (i + random.nextDouble(0.5)) / corners, meters * random.nextDouble(0.5, 0.99)))
+                .toList();
+    }
+
+    /** The rings as GeoJSON has them, each ending where it began. */
+    public <T> List<List<T>> closed(Function<Place, T> vertex) {
+        return rings.stream()
+                .map(ring -> Stream.concat(ring.stream(), Stream.of(ring.getFirst()))
+                        .map(vertex)
+                        .toList())
                 .toList();
     }
 

@@ -196,7 +196,9 @@ final class AnswerRules {
             Copy a = rows.get(i - 1);
             Copy b = rows.get(i);
 
-            boolean ordered = a.place().equals(b.place())
+            // Where a limit cuts through a tie, any of the tied items may come before the cut.
+            boolean cut = query.kind() == Kind.PAGED && i % query.limit() == 0;
+            boolean ordered = a.place().equals(b.place()) && !cut
                     ? Arrays.compareUnsigned(byLayerAndId(a), byLayerAndId(b)) <= 0
                     : query.centre().metersTo(a.place()) <= query.centre().metersTo(b.place()) + TOLERANCE;
             if (!ordered) {

@@ -57,8 +57,9 @@ public final class Verdicts {
     void violated(Promise promise, long at, String how) {
         Tally tally = tally(promise);
         if (tally.violations++ < EXAMPLES) {
-            tally.examples.add(
-                    String.format(Locale.ROOT, "at %.3f s: %s", at / 1e9, how.replaceAll("\\p{Cntrl}", "?")));
+            // Ids may hold control characters, and long repeats.
+            String legible = how.replaceAll("\\p{Cntrl}", "?").replaceAll("(.{3})\\1{9,}", "$1...");
+            tally.examples.add(String.format(Locale.ROOT, "at %.3f s: %s", at / 1e9, legible));
         }
     }
 

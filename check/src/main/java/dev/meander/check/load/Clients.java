@@ -4,6 +4,7 @@ import dev.meander.check.history.Change;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Count;
+import dev.meander.check.history.Event.Drop;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Event.Write;
@@ -22,6 +23,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,7 +99,7 @@ public final class Clients implements AutoCloseable {
     }
 
     void count(Query query, RandomGenerator random) {
-        JavaDoor door = hasty.get(random.nextInt(hasty.size()));
+        Door door = query.searches() ? anyDoor(random) : hasty.get(random.nextInt(hasty.size()));
         long start = recorder.now();
         try {
             long items = door.count(query);
@@ -105,6 +107,38 @@ public final class Clients implements AutoCloseable {
         } catch (MeanderException e) {
             recorder.add(new Count(query, ended(Role.LOAD, door, start, false, e), 0));
         }
+    }
+
+    /** Records what the list of layers says of these, as a count of each. */
+    void list(List<String> layers, RandomGenerator random) {
+        Door door = eitherDoor(random);
+        long start = recorder.now();
+        try {
+            Map<String, Long> counts = door.layers();
+            Call call = ended(Role.LOAD, door, start, false, null);
+            layers.forEach(layer -> recorder.add(
+                    new Count(Query.everything(Kind.EXPORT, List.of(layer)), call, counts.getOrDefault(layer, 0L))));
+        } catch (MeanderException e) {
+            // A list that fails says nothing.
+        }
+    }
+
+    boolean drop(String layer, RandomGenerator random) {
+        Door door = eitherDoor(random);
+        long start = recorder.now();
+        MeanderException failure = null;
+        try {
+            door.drop(layer);
+        } catch (MeanderException e) {
+            failure = e;
+        }
+        recorder.add(new Drop(layer, ended(Role.LOAD, door, start, false, failure)));
+        return failure == null;
+    }
+
+    /** For calls so rare that HTTP needs half of them. */
+    private Door eitherDoor(RandomGenerator random) {
+        return http != null && random.nextBoolean() ? http : patient;
     }
 
     /** Gives those that are not known to be saved. */

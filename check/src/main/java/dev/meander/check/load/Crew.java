@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Threads that each repeat one step, with random pauses, until they are closed. */
 final class Crew implements AutoCloseable {
@@ -32,6 +33,15 @@ final class Crew implements AutoCloseable {
                 step.accept(random);
             }
         }));
+    }
+
+    interface Job {
+        void step(int worker, RandomGenerator random);
+    }
+
+    /** Shares this rate among so many threads. */
+    void hire(int workers, double perSecond, Job job) {
+        IntStream.range(0, workers).forEach(i -> repeat(perSecond / workers, random -> job.step(i, random)));
     }
 
     /** Waits for the steps in progress, and throws what any step threw. */

@@ -6,10 +6,14 @@ import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Query;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One way into the cluster. Calls block, and fail with a {@link dev.meander.client.MeanderException}. */
 interface Door extends AutoCloseable {
+    /** Ends a walk through pages that goes round in circles. */
+    int MAX_PAGES = 1000;
+
     record Saved(long version, @Nullable Boolean existed) {}
 
     record Row(Copy copy, double distance) {}
@@ -19,6 +23,13 @@ interface Door extends AutoCloseable {
     Saved write(Change change);
 
     Rows read(Query query);
+
+    long count(Query query);
+
+    /** How many items each layer has. */
+    Map<String, Long> layers();
+
+    void drop(String layer);
 
     /** Zero if it is not known. */
     Duration timeout();

@@ -60,11 +60,7 @@ public final class Hoard {
     }
 
     public boolean clear() {
-        return forAll(
-                        pieces,
-                        piece -> clients.write(clients.change(piece.item, null), Role.LOAD)
-                                .call()
-                                .ok())
+        return Tasks.eventually(() -> clients.drop(layer, random))
                 && Tasks.eventually(() -> clients.read(Query.everything(Kind.STREAM, List.of(layer)), Role.LOAD)
                         .ok());
     }

@@ -3,12 +3,15 @@ package dev.meander.check.load;
 import com.google.common.net.UrlEscapers;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
+import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
+import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Values;
+import dev.meander.check.history.Where;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import java.io.IOException;
@@ -18,9 +21,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,20 +48,33 @@ final class HttpDoor implements Door {
 
     @Override
     public Saved write(Change change) {
-        String condition = switch (change.condition()) {
-            case NONE -> "";
-            case ABSENT -> "?if_absent=true";
-            case PRESENT -> "?if_present=true";
-            case VERSION -> "?if_version=" + change.ifVersion();
-        };
-        String path = path(change.item()) + condition;
-        Place place = change.place();
-        if (place == null) {
+        Extras extras = change.extras();
+        List<String> parameters = conditions(extras.where());
+        switch (change.condition()) {
+            case NONE -> {}
+            case ABSENT -> parameters.add("if_absent=true");
+            case PRESENT -> parameters.add("if_present=true");
+            case VERSION -> parameters.add("if_version=" + change.ifVersion());
+        }
+        String path = target(path(change.item()), parameters);
+        if (change.deletes()) {
             return new Saved(0, send("DELETE", path, null).required("deleted").asBoolean());
         }
-        JsonNode reply = send(
-                "PUT", path, Map.of("lat", place.lat(), "lon", place.lon(), "value", Values.expand(change.value())));
-        return new Saved(version(reply), null);
+        Map<String, Object> body = new HashMap<>();
+        Place place = change.place();
+        if (place != null) {
+            body.putAll(Map.of("lat", place.lat(), "lon", place.lon()));
+        }
+        if (!extras.patch() || !change.value().isEmpty()) {
+            body.put("value", Values.expand(change.value()));
+        }
+        if (!extras.sentFields().isEmpty()) {
+            body.put("fields", extras.sentFields());
+        }
+        if (extras.ttl() > 0) {
+            body.put("ttl_s", extras.ttl());
+        }
+        return new Saved(version(send(extras.patch() ? "PATCH" : "PUT", path, body)), null);
     }
 
     @Override
@@ -63,17 +82,85 @@ final class HttpDoor implements Door {
         if (query.kind() == Kind.GET) {
             return new Rows(get(query.item()), 0, null);
         }
-        StringBuilder path = new StringBuilder("/v1/near?versions=true&explain=true")
-                .append("&lat=" + query.centre().lat() + "&lon="
-                        + query.centre().lon())
-                .append("&radius_m=" + query.radius())
-                .append(query.limit() > 0 ? "&limit=" + query.limit() : "")
-                .append(query.kind() == Kind.SORTED ? "&sort=distance" : "")
-                .append(query.bare() ? "&values=false" : "");
-        query.layers().forEach(layer -> path.append("&layer=").append(layer));
-        JsonNode reply = send("GET", path.toString(), null);
+        List<JsonNode> pages = new ArrayList<>(List.of(page(query, null)));
+        while (query.kind() == Kind.PAGED && pages.getLast().has("next") && pages.size() < MAX_PAGES) {
+            pages.add(page(query, pages.getLast().required("next").asString()));
+        }
         return new Rows(
-                reply.required("items").valueStream().map(HttpDoor::row).toList(), 1, route(reply.required("explain")));
+                pages.stream()
+                        .flatMap(page -> page.required("items").valueStream())
+                        .map(HttpDoor::row)
+                        .toList(),
+                pages.size(),
+                route(pages.getLast().required("explain")));
+    }
+
+    private JsonNode page(Query query, @Nullable String after) {
+        List<String> parameters = scope(query);
+        parameters.addAll(List.of("versions=true", "explain=true", "values=" + !query.bare()));
+        if (query.limit() > 0) {
+            parameters.add("limit=" + query.limit());
+        }
+        if (query.kind() == Kind.SORTED) {
+            parameters.add("sort=distance");
+        }
+        if (after != null) {
+            parameters.add("after=" + after);
+        }
+        Polygon polygon = query.polygon();
+        return polygon == null
+                ? send("GET", target("/v1/near", parameters), null)
+                : send(
+                        "POST",
+                        target("/v1/within", parameters),
+                        Map.of(
+                                "type",
+                                "Polygon",
+                                "coordinates",
+                                polygon.closed(place -> List.of(place.lon(), place.lat()))));
+    }
+
+    @Override
+    public long count(Query query) {
+        return send("GET", target("/v1/count", scope(query)), null)
+                .required("count")
+                .asLong();
+    }
+
+    @Override
+    public Map<String, Long> layers() {
+        return send("GET", "/v1/layers", null)
+                .required("layers")
+                .valueStream()
+                .collect(Collectors.toMap(
+                        layer -> layer.required("layer").asString(),
+                        layer -> layer.required("count").asLong()));
+    }
+
+    @Override
+    public void drop(String layer) {
+        var _ = send("DELETE", "/v1/layers/" + layer, null);
+    }
+
+    private static List<String> scope(Query query) {
+        List<String> parameters = conditions(query.where());
+        parameters.addAll(
+                List.of("lat=" + query.centre().lat(), "lon=" + query.centre().lon()));
+        if (query.polygon() == null) {
+            parameters.add("radius_m=" + query.radius());
+        }
+        query.layers().forEach(layer -> parameters.add("layer=" + layer));
+        return parameters;
+    }
+
+    private static List<String> conditions(List<Where> conditions) {
+        return conditions.stream()
+                .map(where -> "where=" + UrlEscapers.urlFormParameterEscaper().escape(where.toString()))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static String target(String path, List<String> parameters) {
+        return parameters.isEmpty() ? path : path + "?" + String.join("&", parameters);
     }
 
     @Override
@@ -108,9 +195,19 @@ final class HttpDoor implements Door {
                 new Place(item.required("lat").asDouble(), item.required("lon").asDouble()),
                 Values.shorten(item.path("value").asString("")),
                 version(item),
-                Map.of(),
-                false);
+                fields(item.path("fields")),
+                item.has("ttl_s"));
         return new Row(copy, item.path("distance_m").asDouble(0));
+    }
+
+    private static Map<String, Object> fields(JsonNode fields) {
+        Map<String, Object> values = new HashMap<>();
+        fields.forEachEntry((name, value) -> values.put(
+                name,
+                value.isNumber()
+                        ? (Object) value.asDouble()
+                        : value.isBoolean() ? (Object) value.asBoolean() : value.asString()));
+        return values;
     }
 
     private static Route route(JsonNode explain) {

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
+import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
+import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Values;
+import dev.meander.check.history.Where;
 import dev.meander.client.Answer;
 import dev.meander.client.Explain;
 import dev.meander.client.Item;
@@ -17,10 +20,12 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
+import dev.meander.geo.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Calls through the Java client. */
 record JavaDoor(MeanderClient client, Duration timeout) implements Door {
@@ -43,7 +48,18 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         return client.layOut(sample.stream().map(JavaDoor::request).toList(), items, (long) (items * bytes));
     }
 
-    long count(Query query) {
+    @Override
+    public Map<String, Long> layers() {
+        return client.layers();
+    }
+
+    @Override
+    public void drop(String layer) {
+        client.dropLayer(layer);
+    }
+
+    @Override
+    public long count(Query query) {
         return query.kind() == Kind.EXPORT ? client.count(query.layers().getFirst()) : client.count(search(query));
     }
 
@@ -51,14 +67,21 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         String layer = Query.layerOf(change.item());
         String id = Query.idOf(change.item());
         Place place = change.place();
-        Write write = place == null
-                ? Write.delete(layer, id)
-                : Write.put(
-                        layer,
-                        id,
-                        place.lat(),
-                        place.lon(),
-                        Values.expand(change.value()).getBytes(UTF_8));
+        Extras extras = change.extras();
+        byte[] value = Values.expand(change.value()).getBytes(UTF_8);
+        Write write;
+        if (extras.patch()) {
+            write = Write.patch(layer, id);
+            write = place == null ? write : write.at(place.lat(), place.lon());
+            write = value.length == 0 ? write : write.value(value);
+        } else {
+            write = place == null ? Write.delete(layer, id) : Write.put(layer, id, place.lat(), place.lon(), value);
+        }
+        write = extras.sentFields().isEmpty() ? write : write.fields(extras.sentFields());
+        write = extras.ttl() == 0 ? write : write.ttlSeconds(extras.ttl());
+        for (Where where : extras.where()) {
+            write = write.where(where.field(), where.operator(), where.value());
+        }
         return switch (change.condition()) {
             case NONE -> write;
             case ABSENT -> write.ifAbsent();
@@ -68,8 +91,16 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     }
 
     private static Search search(Query query) {
-        Search search = Search.circle(query.centre().lat(), query.centre().lon(), query.radius())
-                .layers(query.layers());
+        Place centre = query.centre();
+        Polygon polygon = query.polygon();
+        Search search = polygon == null
+                ? Search.circle(centre.lat(), centre.lon(), query.radius())
+                : Search.polygon(polygon.closed(place -> new Position(place.lat(), place.lon())))
+                        .from(centre.lat(), centre.lon());
+        search = search.layers(query.layers());
+        for (Where where : query.where()) {
+            search = search.where(where.field(), where.operator(), where.value());
+        }
         return query.bare() ? search.withoutValues() : search;
     }
 
@@ -83,7 +114,14 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             case SORTED -> pages.add(client.search(search.sorted()));
             case NEAREST -> pages.add(client.search(search.nearest(query.limit())));
             case STREAM -> client.stream(search, pages::add);
-            case PAGED -> throw new UnsupportedOperationException();
+            case PAGED -> {
+                Search first = search.nearest(query.limit());
+                Optional<Search> next = Optional.of(first);
+                while (next.isPresent() && pages.size() < MAX_PAGES) {
+                    pages.add(client.search(next.get()));
+                    next = pages.getLast().next().map(first::after);
+                }
+            }
             case GET ->
                 client.get(Query.layerOf(query.item()), Query.idOf(query.item()))
                         .ifPresent(item -> rows.add(row(item, 0)));
@@ -103,8 +141,8 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
                 new Place(item.lat(), item.lon()),
                 Values.shorten(item.text()),
                 item.version(),
-                Map.of(),
-                false);
+                item.fields(),
+                item.timeLeft() != null);
         return new Row(copy, distance);
     }
 

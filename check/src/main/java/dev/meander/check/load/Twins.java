@@ -59,9 +59,10 @@ final class Twins {
     }
 
     private Query anyRead(RandomGenerator random) {
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(6)) {
             case 0 -> Query.get(items.get(random.nextInt(items.size())));
             case 1 -> Query.nearest(PILE, 10, random.nextInt(1, items.size()), List.of(LAYER));
+            case 2 -> Query.search(Kind.CIRCLE, PILE, 10, List.of(LAYER)).inPagesOf(random.nextInt(20, 60));
             default -> Query.search(random.nextBoolean() ? Kind.STREAM : Kind.CIRCLE, PILE, 10, List.of(LAYER));
         };
     }

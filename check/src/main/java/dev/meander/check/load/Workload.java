@@ -3,8 +3,10 @@ package dev.meander.check.load;
 import com.google.common.collect.Lists;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Condition;
+import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Place;
+import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.load.Clients.Seen;
@@ -53,36 +55,48 @@ public final class Workload implements Load {
     public void start(double rate) {
         Tasks.atOnce(
                 Lists.partition(IntStream.range(0, RESIDENTS).boxed().toList(), 20),
-                some -> some.forEach(
-                        i -> clients.write(clients.change(world.item("resident", i), residences.get(i)), Role.LOAD)));
-        hire(BOUNCERS, 0.2 * rate, (i, random) -> put("bouncer", i, World.inTown(i / 2, random), random));
-        hire(TRAVELLERS, 0.2 * rate, (i, random) -> put("traveller", i, World.inAnyTown(random), random));
-        hire(VISITORS, 0.08 * rate, this::visit);
-        hire(RIDERS, 0.04 * rate, (i, random) -> ride(world.item("bike", i % BIKES), random));
+                some -> some.forEach(i -> clients.write(
+                        tagged(clients.change(world.item("resident", i), residences.get(i)), new SplittableRandom(i)),
+                        Role.LOAD)));
+        crew.hire(BOUNCERS, 0.2 * rate, (i, random) -> put("bouncer", i, World.inTown(i / 2, random), random));
+        crew.hire(TRAVELLERS, 0.2 * rate, (i, random) -> put("traveller", i, World.inAnyTown(random), random));
+        crew.hire(VISITORS, 0.08 * rate, this::visit);
+        crew.hire(RIDERS, 0.04 * rate, (i, random) -> ride(world.item("bike", i % BIKES), random));
         for (int gate = 0; gate < GATES; gate++) {
             crew.repeat(0.25 * rate / GATES, new Gate(gate)::step);
         }
-        hire(SEARCHERS, 0.16 * rate, (i, random) -> clients.read(sometimesBare(search(i, random), random), random));
-        hire(4, 0.01 * rate, (_, random) -> clients.read(sometimesBare(wideSearch(random), random), random));
-        hire(4, 0.02 * rate, (_, random) -> clients.read(anyGet(random), random));
-        hire(2, 0.005 * rate, (_, random) -> clients.count(anyCount(random), random));
+        crew.hire(SEARCHERS, 0.2 * rate, (i, random) -> clients.read(varied(search(i, random), random), random));
+        crew.hire(4, 0.01 * rate, (_, random) -> clients.read(varied(wideSearch(random), random), random));
+        crew.hire(4, 0.02 * rate, (_, random) -> clients.read(anyGet(random), random));
+        crew.hire(2, 0.005 * rate, (_, random) -> clients.count(anyCount(random), random));
+        new Fleet(clients, world).start(crew, 0.12 * rate);
+        crew.repeat(0.1, new Fair(clients, world)::hold);
         if (world.alone()) {
             new Twins(clients).start(crew, 0.02 * rate);
         }
         crew.repeat(0.2, random -> clients.read(Query.everything(Kind.EXPORT, world.lasting()), random));
     }
 
-    private interface Job {
-        void step(int worker, RandomGenerator random);
-    }
-
-    private void hire(int workers, double rate, Job job) {
-        IntStream.range(0, workers).forEach(i -> crew.repeat(rate / workers, random -> job.step(i, random)));
-    }
-
     private void put(String kind, int number, Place place, RandomGenerator random) {
-        Change change = clients.change(world.item(kind, number), place);
+        Change change = tagged(clients.change(world.item(kind, number), place), random);
         clients.write(random.nextInt(8) == 0 ? change.emptied() : change, random);
+    }
+
+    private static Change tagged(Change put, RandomGenerator random) {
+        return random.nextBoolean() ? put : put.with(Extras.put(Tags.fields(random)));
+    }
+
+    private static Query sometimesFiltered(Query search, RandomGenerator random) {
+        return random.nextInt(4) == 0 ? search.filtered(Tags.conditions(random)) : search;
+    }
+
+    /** One search in eight is cut down to a polygon, and one nearest search in eight goes on page by page. */
+    private static Query varied(Query search, RandomGenerator random) {
+        Query query = sometimesFiltered(sometimesBare(search, random), random);
+        if (query.radius() > 1 && query.radius() < Query.EVERYWHERE / 4 && random.nextInt(8) == 0) {
+            query = query.within(Polygon.random(query.centre(), query.radius(), random));
+        }
+        return query.kind() == Kind.NEAREST && random.nextInt(8) == 0 ? query.inPagesOf(query.limit() + 10) : query;
     }
 
     /** Replies without values are packed in another way. */
@@ -93,11 +107,13 @@ public final class Workload implements Load {
     private Query anyCount(RandomGenerator random) {
         return random.nextBoolean()
                 ? Query.everything(Kind.EXPORT, List.of(world.layers().get(random.nextInt(2))))
-                : Query.search(
-                        Kind.CIRCLE,
-                        World.inAnyTown(random),
-                        random.nextDouble(50, 2 * World.TOWN_METERS),
-                        world.layers());
+                : sometimesFiltered(
+                        Query.search(
+                                Kind.CIRCLE,
+                                World.inAnyTown(random),
+                                random.nextDouble(50, 2 * World.TOWN_METERS),
+                                world.layers()),
+                        random);
     }
 
     /** Comes and goes, with conditions that hold about half the time. */
@@ -176,7 +192,7 @@ public final class Workload implements Load {
     }
 
     private Query anyGet(RandomGenerator random) {
-        List<String> kinds = List.of("resident", "bouncer", "traveller", "visitor", "fan");
+        List<String> kinds = List.of("resident", "bouncer", "traveller", "visitor", "fan", "fleet");
         return Query.get(world.item(kinds.get(random.nextInt(kinds.size())), random.nextInt(VISITORS)));
     }
 

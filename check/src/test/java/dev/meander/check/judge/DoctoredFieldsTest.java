@@ -17,6 +17,7 @@ import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Calm;
 import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Drop;
+import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Write;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
@@ -146,6 +147,15 @@ class DoctoredFieldsTest {
         story.read(pages, ok(7, 8), moved, moved);
         story.read(pages, ok(7, 8));
         assertThat(Judge.judge(story.events).of(EXACT).violations()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false"})
+    void tiesGoByNameWithinAPageButNotBetweenPages(int page, boolean allowed) {
+        Copy second = story.write("b", HERE, ok(1, 2), 1);
+        story.events.add(new Read(
+                CIRCLE.inPagesOf(page), ok(3, 4), new int[] {story.number(second), story.number(first)}, 2, 0, null));
+        assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of(EXACT));
     }
 
     @Test

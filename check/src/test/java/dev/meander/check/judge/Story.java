@@ -100,7 +100,7 @@ final class Story {
                 query, call, Arrays.stream(shown).mapToInt(this::number).toArray(), 1, 0, route));
     }
 
-    private int number(Copy copy) {
+    int number(Copy copy) {
         for (Event event : events) {
             if (event instanceof Copy known && known.equals(copy.numbered(known.number()))) {
                 return known.number();
