@@ -138,6 +138,9 @@ final class StatusCommand extends ClientCommand {
                     range.getKind(),
                     range.getLeader().isEmpty() ? "none" : range.getLeader(),
                     String.join(",", range.getReplicasList())
+                            + (range.getOldDisksCount() == 0
+                                    ? ""
+                                    : " (old disk of " + String.join(",", range.getOldDisksList()) + ")")
                             + (range.getLearnersCount() == 0 ? "" : " +" + String.join(",", range.getLearnersList())),
                     number(range.getItems()),
                     number((long) range.getWrites()),

@@ -203,6 +203,33 @@ class MembershipScenarioTest {
     }
 
     @Test
+    void statusNamesTheOldDisksThatARangeWaitsFor() {
+        List<Started> ours = cluster("a", 9);
+        List<ClusterStatus.Range> ranges = status(ours.getFirst()).getRangesList();
+        List<String> control = ranges.getLast().getReplicasList();
+        List<String> two = ranges.stream()
+                .map(range -> range.getReplicasList().stream()
+                        .filter(name -> !control.contains(name))
+                        .limit(2)
+                        .toList())
+                .filter(names -> names.size() == 2)
+                .findFirst()
+                .orElseThrow();
+        for (String name : two) {
+            Started server = ours.get(Integer.parseInt(name.substring(1)));
+            server.stop();
+            server.drive.image = new DiskImage();
+            server.run(computer(name.replace('n', 'a')));
+        }
+        ClusterStatus status = awaitStatus(
+                ours.getFirst(),
+                now -> now.getRangesList().stream()
+                        .anyMatch(range -> range.getReplicasCount() == 1
+                                && range.getOldDisksList().containsAll(two)));
+        assertThat(status.getProblems(0).getRemedy()).contains(two.getFirst() + " (its old disk)");
+    }
+
+    @Test
     void aWholeClusterMovesToNewAddresses() {
         List<Started> ours = cluster("a", 6);
         ours.forEach(Started::stop);

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -208,6 +209,26 @@ class OldDiskScenarioTest {
         n2.configure(stage.cluster.settings);
         stage.cluster.machines.forEach(Machine::start);
         awaitItems(2);
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
+    @Test
+    void aCopyFromBeforeTheServerJoinedIsANewServer() {
+        threeServers(1);
+        n3.stop(true);
+        n3.wipe();
+        Runnable reconnect = takeAway(n3, "cut off");
+        n3.start();
+        stage.world.runFor(SECONDS);
+        DiskImage unjoined = n3.drive.image.copy();
+        reconnect.run();
+        stage.rest();
+        long joined = n3.host().self().getId();
+
+        n3.stop(true);
+        n3.restore(unjoined);
+        n3.start();
+        assertThat(n3.host().self().getId()).isNotEqualTo(joined);
         assertThat(stage.finish()).doesNotContainKey("disk.given-up");
     }
 

@@ -139,6 +139,7 @@ public final class Json {
                 .writeStringProperty("leader", range.getLeader().isEmpty() ? null : range.getLeader());
         strings(json, "replicas", range.getReplicasList());
         strings(json, "learners", range.getLearnersList());
+        strings(json, "old_disks", range.getOldDisksList());
         json.writeNumberProperty("bytes", range.getBytes())
                 .writeNumberProperty("writes_per_s", range.getWrites())
                 .writeNumberProperty("read_micros_per_s", range.getReadMicros())

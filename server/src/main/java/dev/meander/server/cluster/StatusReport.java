@@ -15,6 +15,7 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Server;
 import dev.meander.wire.StatusRequest;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +28,16 @@ final class StatusReport {
     private final Policy policy;
     private final List<ServerState> servers;
     private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    /** Also of the disks that no longer have their names. */
+    private final Map<Long, String> names = new HashMap<>();
+
     private final Map<Long, ClusterStatus.Node.Builder> nodes = new LinkedHashMap<>();
 
     StatusReport(Policy policy, List<ServerState> servers) {
         this.servers = servers;
         this.policy = policy;
+        servers.forEach(
+                state -> names.put(state.server().getId(), state.server().getName()));
         servers.stream()
                 .map(ServerState::server)
                 .sorted(Comparator.comparingInt(
@@ -147,6 +153,9 @@ final class StatusReport {
         for (long replica : Wire.replicas(range.getMembers())) {
             ClusterStatus.Node.Builder node = nodes.get(Ids.nodeOf(replica));
             if (node == null) {
+                if (range.getMembers().getVotersList().contains(replica) && names.containsKey(Ids.nodeOf(replica))) {
+                    line.addOldDisks(name(Ids.nodeOf(replica)));
+                }
                 continue;
             }
             node.setReplicas(node.getReplicas() + 1);
@@ -174,7 +183,6 @@ final class StatusReport {
     }
 
     private String name(long node) {
-        ClusterStatus.Node.Builder known = nodes.get(node);
-        return known == null ? "" : known.getName();
+        return names.getOrDefault(node, "");
     }
 }

@@ -37,7 +37,7 @@ public record SavedState(
     static final long NODE_RECORD = 1;
     static final long SERVERS_RECORD = 2;
 
-    /** An empty disk is given a new node id. */
+    /** A disk that has never been in a cluster is given a new node id. */
     public static SavedState read(Disk.Recovered recovered, RandomGenerator random) {
         Map<Long, List<RaftState>> logged = new HashMap<>();
         DiskHistory history = DiskHistory.getDefaultInstance();
@@ -84,6 +84,10 @@ public record SavedState(
                         .setMeta(record.getMeta().toBuilder().addAllPending(pending.getOrDefault(id, List.of())))
                         .build());
             }
+        }
+        if (node.getCluster() == 0) {
+            // It holds nothing, but may be a copy from before its id joined and made promises.
+            node = node.toBuilder().setNode(Ids.newNode(random)).build();
         }
         if (history.getSerial() > node.getHistory().getSerial()) {
             node = node.toBuilder().setHistory(history).build();

@@ -37,6 +37,14 @@ public final class History {
         reads.add(read);
     }
 
+    /** Whether some write of the item has an unknown outcome and has never been seen, and so may yet happen. */
+    public boolean mayYetChange(Name name) {
+        Timeline timeline = items.get(name);
+        return timeline != null
+                && timeline.changes.stream()
+                        .anyMatch(change -> change.outcome == Change.Outcome.UNKNOWN && change.version == 0);
+    }
+
     public Set<Name> names() {
         return items.keySet();
     }

@@ -81,7 +81,8 @@ public final class Disaster {
         for (Item item : before) {
             boolean owed = left.contains(new Stored(Name.of(item).stored(), item.version()));
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
-            if (owed && !after.contains(item)) {
+            // An old copy of a home may hold a write that the cluster had dropped, and whose outcome stayed unknown.
+            if (owed && !after.contains(item) && !cluster.history.mayYetChange(Name.of(item))) {
                 throw new Violation("copy not used", item + " was on a disk, and is not served" + cluster.describe());
             }
         }

@@ -142,8 +142,36 @@ final class Session {
                         throw failed(node, failure);
                     }
                     failure.getHintsList().forEach(map::learn);
-                    return sleep(RETRY_NANOS).thenCompose(_ -> askLeader(key, request, beganNanos, attempt + 1));
+                    return meetLeader(key, node)
+                            .thenCompose(_ -> sleep(RETRY_NANOS))
+                            .thenCompose(_ -> askLeader(key, request, beganNanos, attempt + 1));
                 });
+    }
+
+    /** The leader may have joined or come back since the last census. If so, the node that named it knows where it is. */
+    private CompletableFuture<Void> meetLeader(Key key, long informant) {
+        long leader = requireNonNull(map.route(key)).hint().getLeader();
+        if (leader == 0 || addresses.containsKey(leader)) {
+            return completedFuture(null);
+        }
+        return survey(informant)
+                .thenCompose(known -> {
+                    known.getMap().getServersList().forEach(map::learn);
+                    return survey(leader);
+                })
+                .thenAccept(answer -> {
+                    if (answer.getSelf().getId() == leader) {
+                        answersAt(leader, answer.getSelf().getAddress());
+                    }
+                });
+    }
+
+    /** Empty if the node does not answer. */
+    private CompletableFuture<RecoveryReply.Survey> survey(long node) {
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
+                .setSurvey(RecoveryRequest.Survey.newBuilder().setWithServers(true));
+        return call(node, message(request), 2 * SECOND)
+                .thenApply(reply -> reply.getRecoveryReply().getSurvey());
     }
 
     /** The leader last heard of, and at every other attempt one of the members, in turn. */
