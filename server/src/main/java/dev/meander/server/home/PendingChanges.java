@@ -49,7 +49,7 @@ final class PendingChanges {
         while (first < end && changes[first] == null) {
             first++;
         }
-        if (removed.change.getDeleted()) {
+        if (!deletes.isEmpty() && removed.change.getDeleted()) {
             deletes.remove(removed.name);
         }
         return removed;

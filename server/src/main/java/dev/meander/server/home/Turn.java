@@ -270,9 +270,9 @@ final class Turn implements GroundCaller.Sender {
         return name.groundKey(departing ? change.getOrigin() : StepService.cellOf(change));
     }
 
+    /** A version names one change of its home. */
     Place place() {
         return Place.newBuilder()
-                .setName(name.toWire())
                 .setVersion(requireNonNull(pending).change.getVersion())
                 .build();
     }
