@@ -41,7 +41,7 @@ public final class Areas {
         return request.setPolygon(UnsafeByteOperations.unsafeWrap(((Polygon) area).encoded()));
     }
 
-    /** @throws IllegalArgumentException if the request has no valid area */
+    /** Throws {@link IllegalArgumentException} if the request has no valid area. */
     public static Area read(QueryRequestOrBuilder request) {
         WireBox box = request.getBox();
         Area shape = switch (request.getShapeCase()) {

@@ -14,7 +14,7 @@ import java.util.Arrays;
 public record Bookmark(double lat, double lon, ItemName name) {
     private static final int NAME_AT = 2 * Double.BYTES;
 
-    /** @throws IllegalArgumentException if these are not the bytes of a bookmark */
+    /** Throws {@link IllegalArgumentException} if these are not the bytes of a bookmark. */
     public static Bookmark of(ByteString wire) {
         if (wire.size() < NAME_AT || !ItemName.isWellFormed(wire.substring(NAME_AT))) {
             throw new IllegalArgumentException("malformed cursor");

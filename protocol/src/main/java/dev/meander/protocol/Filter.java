@@ -68,7 +68,7 @@ public final class Filter {
         this.bytes = bytes;
     }
 
-    /** @throws IllegalArgumentException if it is malformed or too long */
+    /** Throws {@link IllegalArgumentException} if it is malformed or too long. */
     public static Filter of(ByteString wire) {
         return wire.isEmpty() ? ALL : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : checked(wire.toByteArray());
     }

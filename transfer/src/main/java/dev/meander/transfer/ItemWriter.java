@@ -25,7 +25,7 @@ public interface ItemWriter {
     /** Ends the document and flushes it. Left out after a failure, so that a part of a GeoJSON file does not parse. */
     void finish() throws IOException;
 
-    /** @param withFields whether a table has columns for fields and time left. Without them it refuses items that need them. */
+    /** {@code withFields} says whether a table has columns for fields and time left. Without them it refuses items that need them. */
     static ItemWriter of(Format format, OutputStream out, boolean withFields) {
         return switch (format) {
             case CSV -> table(',', out, withFields);

@@ -151,7 +151,7 @@ final class Rows {
         if (!object.isBlank()) {
             try {
                 if (!(JsonReader.JSON.readValue(object, Object.class) instanceof Map<?, ?> given)) {
-                    return notAnObject();
+                    throw notAnObject();
                 }
                 given.forEach((name, value) -> {
                     if (value != null) {
@@ -160,7 +160,7 @@ final class Rows {
                     }
                 });
             } catch (JacksonException e) {
-                return notAnObject();
+                throw notAnObject();
             }
         }
         for (String name : options.fieldColumns()) {
@@ -174,8 +174,8 @@ final class Rows {
         return fields;
     }
 
-    private static <T> T notAnObject() {
-        throw new IllegalArgumentException("fields must be a JSON object; --fields-column '' leaves that column out");
+    private static IllegalArgumentException notAnObject() {
+        return new IllegalArgumentException("fields must be a JSON object; --fields-column '' leaves that column out");
     }
 
     private static @Nullable Duration ttl(String cell) {

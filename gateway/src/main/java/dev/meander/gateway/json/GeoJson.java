@@ -75,7 +75,8 @@ public final class GeoJson {
             case "Feature" -> add(object.get("geometry"));
             case "FeatureCollection" ->
                 array(object.get("features"), "features").forEach(this::add);
-            default -> throw invalid("the type must be Polygon or MultiPolygon, not " + Errors.quote(type));
+            default ->
+                throw invalid("the type must be Polygon or MultiPolygon, not " + Errors.quote(String.valueOf(type)));
         }
     }
 
