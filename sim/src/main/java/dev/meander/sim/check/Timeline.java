@@ -57,7 +57,8 @@ final class Timeline {
                 .toList();
         List<State> any = new ArrayList<>();
         for (Change change : changes) {
-            change.state = State.after(change, List.of());
+            // What each write brings by itself, as if it came first.
+            change.state = State.after(change, List.of(changes.getFirst().state));
             if (!change.refused()) {
                 any.add(change.state);
             }

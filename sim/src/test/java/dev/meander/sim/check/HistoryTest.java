@@ -11,6 +11,7 @@ import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.world.Violation;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The checker, given histories whose verdict is known. Each starts with a bike saved at HERE by time 10. */
@@ -125,6 +126,41 @@ class HistoryTest {
     void aCountLiesBetweenWhatMustAndWhatMayBeThere() {
         history.add(new Read(Question.search(CIRCLE).as(Kind.COUNT), "c", 20, 21, List.of(), 2, true));
         expect("wrong count");
+    }
+
+    @Test
+    void aPatchMustKeepWhatItDoesNotName() {
+        patch(NEAR, false, 20, Outcome.SAVED, 2, true);
+        search(40, hit(NEAR, first.value(), 2));
+        history.check();
+        search(50, hit(NEAR, new byte[0], 2));
+        expect("never written");
+    }
+
+    @Test
+    void aPatchOfUnknownOutcomeMayBuildOnOneThatInsertedTheItem() {
+        write(BIKE, null, 12, 14, Outcome.SAVED, 2, true);
+        patch(HERE, true, 20, Outcome.SAVED, 3, false);
+        patch(NEAR, false, 40, Outcome.UNKNOWN, 0, false);
+        search(60, hit(NEAR, new byte[0], 4));
+        assertThat(history.check()).isEqualTo(1);
+    }
+
+    @Test
+    void aWriteMustNotPassAConditionThatTheItemFails() {
+        Details onlyIfFree = new Details(null, Map.of(), 0, List.of(new Clause("s", "=", "free")));
+        history.end(history.begin(BIKE, NEAR, 0, Condition.NONE, onlyIfFree, 20), Outcome.SAVED, 2, true, 30);
+        expect("writes in order");
+    }
+
+    private void patch(Point place, boolean inserts, long begin, Outcome outcome, long version, boolean existed) {
+        Details move = new Details(new Details.Patch(true, inserts), Map.of(), 0, List.of());
+        history.end(history.begin(BIKE, place, 0, Condition.NONE, move, begin), outcome, version, existed, begin + 10);
+    }
+
+    private static Hit hit(Point place, byte[] value, long version) {
+        return new Hit(
+                new Item(BIKE.layer(), BIKE.id(), place.lat(), place.lon(), value, version), HERE.metersTo(place));
     }
 
     private Change write(Name name, Point place, long begin, long end, Outcome outcome, long version, boolean existed) {
