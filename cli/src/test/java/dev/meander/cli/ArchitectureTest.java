@@ -1,11 +1,22 @@
 package dev.meander.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
+import dev.meander.server.base.Services;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -51,6 +62,45 @@ class ArchitectureTest {
     @Test
     void theServersPackagesHaveNoCycle() {
         slices().matching("dev.meander.server.(*)..").should().beFreeOfCycles().check(CODE);
+    }
+
+    /** A class counts together with those nested in it. */
+    @Test
+    void noMoreThanAHandfulOfTheServersClassesDependOnEachOther() {
+        MutableGraph<String> uses =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+        for (JavaClass user : CODE.that(resideInAPackage("dev.meander.server.."))) {
+            user.getDirectDependenciesFromSelf()
+                    .forEach(use -> uses.putEdge(outermost(user), outermost(use.getTargetClass())));
+        }
+        for (String name : uses.nodes()) {
+            assertThat(Sets.intersection(
+                            Graphs.reachableNodes(uses, name), Graphs.reachableNodes(Graphs.transpose(uses), name)))
+                    .as("the classes in a cycle with %s", name)
+                    .hasSizeLessThanOrEqualTo(6);
+        }
+    }
+
+    private static String outermost(JavaClass type) {
+        return type.getBaseComponentType().getName().split("\\$", 2)[0];
+    }
+
+    @Test
+    void leasesAndReconfigurationDoNoInputOrOutput() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("dev.meander.server.lease..", "dev.meander.server.reconfig..")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Services.class, Loop.class, Calls.class, Link.class)
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "dev.meander.storage..",
+                        "dev.meander.server.range..",
+                        "dev.meander.server.transport..",
+                        "org.slf4j..")
+                .check(CODE);
     }
 
     @Test

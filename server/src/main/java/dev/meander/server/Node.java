@@ -25,7 +25,6 @@ import dev.meander.server.query.Queries;
 import dev.meander.server.query.QueryService;
 import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
-import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.SavedState;
 import dev.meander.server.recovery.RecoveryService;
@@ -102,7 +101,7 @@ public final class Node {
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         this.cluster = new ClusterService(host);
-        this.recovery = new RecoveryService(shared, host, new ReplicaAdmin(replicas), owner.setAside());
+        this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
     }
 
     public void start() {

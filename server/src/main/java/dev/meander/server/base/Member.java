@@ -18,6 +18,11 @@ public interface Member {
     /** How far it knows the log to be complete. */
     long complete();
 
+    /** For how long notes and receipts are kept. */
+    default long retentionNanos() {
+        return descriptor().getRetentionMs() * 1_000_000L;
+    }
+
     /** How long a lease lasts. */
     default long leaseNanos() {
         return descriptor().getLeaseMs() * 1_000_000L;

@@ -20,13 +20,19 @@ final class Applier {
     private static final long MAX_JOB_BYTES = 64 << 10;
 
     private final Replica replica;
-    private final Replicas replicas;
+    private final ReplicaHost host;
+    private final ReplicaHost.Store store;
+    private final ReplicaHost.Memory memory;
+    private final ReplicaScheduler scheduler;
     private final Raft raft;
     private long applied;
 
-    Applier(Replica replica, long applied) {
+    Applier(Replica replica, ReplicaHost.Parts parts, long applied) {
         this.replica = replica;
-        this.replicas = replica.replicas();
+        this.host = parts.host();
+        this.store = parts.store();
+        this.memory = parts.memory();
+        this.scheduler = parts.scheduler();
         this.raft = replica.raft();
         this.applied = applied;
     }
@@ -43,7 +49,7 @@ final class Applier {
     void applyCommitted(long nowNanos) {
         long before = applied;
         while (mayApply()) {
-            if (applied > before && replicas.scheduler.isSliceOver()) {
+            if (applied > before && scheduler.isSliceOver()) {
                 replica.wake();
                 return;
             }
@@ -53,13 +59,11 @@ final class Applier {
             if (command == null) {
                 command = Protos.parseInPlace(Command.parser(), entry.getCommand());
             }
-            if (changesRows(command)
-                    && (!replicas.residency.prepare(replica, command, nowNanos)
-                            || replicas.persistence.isBacklogged())) {
+            if (changesRows(command) && (!memory.prepare(replica, command, nowNanos) || store.isBacklogged())) {
                 return;
             }
             applied++;
-            replicas.persistence.changed(replica);
+            store.changed(replica);
             settle(apply(entry, command), leadership);
         }
     }
@@ -67,7 +71,7 @@ final class Applier {
     /** The next committed entries, for another thread to apply as far as they are writes. Null if there are none. */
     ParallelApply.@Nullable Job job(long nowNanos) {
         // An import's ranges decide at each entry whether to stay in memory.
-        if (!mayApply() || !replica.state().resident() || replicas.importing() || replicas.persistence.isBacklogged()) {
+        if (!mayApply() || !replica.state().resident() || memory.isImporting() || store.isBacklogged()) {
             return null;
         }
         replica.use(nowNanos);
@@ -78,7 +82,7 @@ final class Applier {
         return applied < raft.commit()
                 && replica.standing == Standing.ACTIVE
                 && !replica.isQuarantined()
-                && !replicas.residency.isLoading(replica);
+                && !memory.isLoading(replica);
     }
 
     /** After each entry. */
@@ -103,14 +107,10 @@ final class Applier {
         }
         switch (command.getActionCase()) {
             case REDESCRIBE -> replica.describe(command.getRedescribe());
-            case SPLIT ->
-                replica.services()
-                        .layout()
-                        .write(() -> Reshaping.split(replica, command.getSplit().getPartsList()));
-            case MERGE -> replica.services().layout().write(() -> Reshaping.merge(replica, command.getMerge()));
+            case SPLIT, MERGE -> host.reshape(replica, command);
             case ACTION_NOT_SET -> {}
             default -> {
-                return applyToRows(command, replicas.persistence.changes());
+                return applyToRows(command, store.changes());
             }
         }
         return null;
@@ -147,7 +147,7 @@ final class Applier {
         public void finish() {
             for (Object result : results) {
                 applied++;
-                replicas.persistence.changed(replica);
+                store.changed(replica);
                 settle(result, replica.leadership().orElse(null));
             }
         }

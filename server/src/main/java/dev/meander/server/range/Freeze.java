@@ -1,5 +1,7 @@
 package dev.meander.server.range;
 
+import dev.meander.protocol.Loop;
+import dev.meander.server.base.Member;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,18 +13,21 @@ final class Freeze {
     /** A merge that takes longer is waiting for a slow server, and may be given up. */
     private static final long HOLD_NANOS = 200_000_000;
 
-    private final Replica replica;
+    private final Member replica;
+    private final Loop loop;
+
     private List<Runnable> held = new ArrayList<>();
     private long index;
     private long holdEndNanos;
 
-    Freeze(Replica replica) {
+    Freeze(Member replica, Loop loop) {
         this.replica = replica;
+        this.loop = loop;
     }
 
     void proposed(long index) {
         this.index = index;
-        holdEndNanos = replica.services().loop().nanos() + HOLD_NANOS;
+        holdEndNanos = loop.nanos() + HOLD_NANOS;
     }
 
     /** From the moment that the freeze is proposed: a node may merge without applying anything behind it. */
@@ -47,6 +52,6 @@ final class Freeze {
     }
 
     private boolean holds() {
-        return isOn() && index != 0 && replica.services().loop().nanos() < holdEndNanos;
+        return isOn() && index != 0 && loop.nanos() < holdEndNanos;
     }
 }

@@ -2,7 +2,9 @@ package dev.meander.server.range;
 
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.transport.Peers;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Grant;
 import dev.meander.wire.MergeSignal;
@@ -23,48 +25,56 @@ final class Inbox {
 
     private record Early(long sinceNanos, List<RaftMessage> messages) {}
 
-    private final Replicas replicas;
+    private final Services services;
+    private final ReplicaTable table;
+    private final Lifecycle lifecycle;
+    private final Peers peers;
+    private final SnapshotSender snapshotSender;
+
     /** A new range's first election often arrives a moment before the split has been applied and saved here. */
     private final Map<Long, Early> early = new HashMap<>();
 
-    Inbox(Replicas replicas) {
-        this.replicas = replicas;
+    Inbox(Services services, ReplicaTable table, Lifecycle lifecycle, Peers peers, SnapshotSender snapshotSender) {
+        this.services = services;
+        this.table = table;
+        this.lifecycle = lifecycle;
+        this.peers = peers;
+        this.snapshotSender = snapshotSender;
     }
 
     void deliver(PeerBatch batch) {
         batch.getRaftList().forEach(this::deliver);
         for (ReaderReport report : batch.getReportsList()) {
-            Replica replica = replicas.get(report.getRange());
+            Replica replica = table.get(report.getRange());
             if (replica != null && replica.raft().term() == report.getTerm()) {
                 replica.leadership().ifPresent(leader -> leader.receive(report));
             }
         }
         for (Grant grant : batch.getGrantsList()) {
-            Replica replica = replicas.get(grant.getRange());
+            Replica replica = table.get(grant.getRange());
             if (replica != null && replica.self() == grant.getTo()) {
-                replica.lease.receive(grant, replicas.peers.get(batch.getFrom()).epochs());
+                replica.lease.receive(grant, peers.view(batch.getFrom()).epochs());
             }
         }
         for (RangeHint hint : batch.getHintsList()) {
-            replicas.services.map().learn(hint);
-            Replica replica = replicas.get(hint.getRange().getId());
+            services.map().learn(hint);
+            Replica replica = table.get(hint.getRange().getId());
             if (replica != null) {
-                replicas.removeIfGarbage(replica);
+                lifecycle.removeIfGarbage(replica);
             }
         }
         for (Absent absent : batch.getAbsentList()) {
-            Replica replica = replicas.get(absent.getRange());
+            Replica replica = table.get(absent.getRange());
             // Without a leader any replica sends its copy: the absent one may be the missing vote.
             if (replica != null && (replica.raft().isLeader() || replica.raft().leader() == 0)) {
-                replicas.snapshotSender.send(replica, absent.getReplica());
+                snapshotSender.send(replica, absent.getReplica());
             }
         }
         batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));
     }
 
     private void deliver(MergeSignal signal, long sender) {
-        Replica replica =
-                replicas.get(signal.getKind() == MergeSignal.Kind.FROZEN ? signal.getLeft() : signal.getRight());
+        Replica replica = table.get(signal.getKind() == MergeSignal.Kind.FROZEN ? signal.getLeft() : signal.getRight());
         if (replica == null) {
             return;
         }
@@ -75,25 +85,24 @@ final class Inbox {
             long leader = Ids.nodeOf(replica.raft().leader());
             if (leader != 0 && leader != sender && !replica.raft().isLeader()) {
                 // The link between the two leaders may have broken since the freeze.
-                replicas.peers.to(leader).addMerges(signal);
+                peers.to(leader).addMerges(signal);
             }
-            replicas.peers.to(sender).addHints(replica.hint());
+            peers.to(sender).addHints(replica.hint());
         }
     }
 
     private void deliver(RaftMessage message) {
-        Replica replica = replicas.get(message.getRange());
+        Replica replica = table.get(message.getRange());
         long sender = Ids.nodeOf(message.getFrom());
         if (replica != null && replica.self() < message.getTo()) {
             // This node has been added again, so the replica that it still holds was removed.
-            replicas.destroy(replica);
+            lifecycle.destroy(replica);
             replica = null;
         }
         if (replica == null) {
-            if (!replicas.wasRemoved(message.getRange(), message.getTo())) {
+            if (!table.wasRemoved(message.getRange(), message.getTo())) {
                 keep(message);
-                replicas.peers
-                        .to(sender)
+                peers.to(sender)
                         .addAbsent(
                                 Absent.newBuilder().setRange(message.getRange()).setReplica(message.getTo()));
             }
@@ -105,14 +114,14 @@ final class Inbox {
             }
             if (message.getType() == RaftMessage.Type.PRE_VOTE
                     && !Wire.isMember(replica.descriptor(), message.getFrom())) {
-                replicas.peers.to(sender).addHints(replica.hint());
+                peers.to(sender).addHints(replica.hint());
             }
         }
     }
 
     private void keep(RaftMessage message) {
         if (early.size() < MAX_EARLY_RANGES && message.getSerializedSize() < 4096) {
-            long now = replicas.services.loop().nanos();
+            long now = services.loop().nanos();
             List<RaftMessage> kept =
                     early.computeIfAbsent(message.getRange(), range -> new Early(now, new ArrayList<>())).messages;
             if (kept.size() < MAX_EARLY_MESSAGES) {

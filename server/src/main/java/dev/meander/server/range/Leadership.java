@@ -18,6 +18,7 @@ import dev.meander.server.reconfig.RangeSplit;
 import dev.meander.server.reconfig.Reconfiguration;
 import dev.meander.server.reconfig.ReplicaMove;
 import dev.meander.server.reconfig.Step;
+import dev.meander.server.transport.Peers;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Grant;
@@ -67,6 +68,8 @@ public final class Leadership {
     private final Raft raft;
     private final Services services;
     private final Peers peers;
+    private final ReplicaHost.Store store;
+    private final ProposalBatcher batcher;
     private final Reconfigurer reconfigurer;
     private final Retention retention;
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
@@ -82,18 +85,20 @@ public final class Leadership {
     private long reviewedGeneration;
     private boolean reviewDue;
 
-    Leadership(Replica replica, long electedNanos) {
+    Leadership(Replica replica, ReplicaHost.Parts parts, long electedNanos) {
         this.replica = replica;
         this.raft = replica.raft();
         this.beganNanos = electedNanos;
-        this.services = replica.services();
-        this.peers = replica.peers();
+        this.services = parts.services();
+        this.peers = parts.peers();
+        this.store = parts.store();
+        this.batcher = parts.batcher();
         this.grantor = new LeaseGrantor(
                 replica, replica.quiescence, new GrantingLeader(), services.loop()::nanos, electedNanos);
-        this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, replica.replicas()::get);
-        this.splitPolicy = new SplitPolicy(replica);
-        this.freeze = new Freeze(replica);
-        this.retention = new Retention(replica, this);
+        this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, parts.host()::neighbour);
+        this.splitPolicy = parts.host().newSplitPolicy(replica);
+        this.freeze = new Freeze(replica, services.loop());
+        this.retention = new Retention(replica, replica.state(), this::forget);
     }
 
     /** Why no write should be proposed now, or null. */
@@ -101,7 +106,7 @@ public final class Leadership {
         if (!replica.replicated()) {
             return refusal(Failure.Code.UNAVAILABLE, "has too few replicas to take writes");
         }
-        if (!replica.replicas().persistence.hasRoom() || !majorityHasRoom()) {
+        if (!store.hasRoom() || !majorityHasRoom()) {
             return refusal(Failure.Code.UNAVAILABLE, "takes no writes while its disks are full");
         }
         if (raft.transferring() || !raft.hasQuorum() || freeze.isOn() || replica.isQuarantined()) {
@@ -131,7 +136,7 @@ public final class Leadership {
         if (index != 0) {
             unapplied.add(new Proposal(index, command, complete, lost));
             unappliedBytes += command.getSerializedSize();
-            replica.replicas().batcher.proposed();
+            batcher.proposed();
             replica.wake();
         }
         return index != 0;
@@ -267,6 +272,13 @@ public final class Leadership {
         replica.wake();
     }
 
+    /** Never behind a merge, which brings in marks that were counted elsewhere, nor in a range that is being absorbed. */
+    private boolean forget(long mark) {
+        return mayReshape()
+                && obstacle() == null
+                && propose(Command.newBuilder().setForget(mark).build(), result -> {}, () -> {});
+    }
+
     double readMicros() {
         return grantor.readMicros(services.loop().nanos());
     }
@@ -276,7 +288,7 @@ public final class Leadership {
             services.counters().count(LEASES_WAITED_OUT);
         }
         freeze.tick();
-        retention.tick(nowNanos, grantor.complete());
+        retention.tick(replica.state(), nowNanos, grantor.complete());
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
@@ -297,7 +309,7 @@ public final class Leadership {
         long complete = grantor.complete();
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
-            replica.replicas().batcher.settled(1);
+            batcher.settled(1);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -366,7 +378,7 @@ public final class Leadership {
     }
 
     void end() {
-        replica.replicas().batcher.settled(incomplete.size() + unapplied.size());
+        batcher.settled(incomplete.size() + unapplied.size());
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());

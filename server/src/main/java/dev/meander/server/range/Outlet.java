@@ -5,6 +5,7 @@ import dev.meander.raft.Offers;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Urgency;
+import dev.meander.server.transport.Peers;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 
@@ -15,7 +16,9 @@ final class Outlet implements Output {
 
     private final Replica replica;
     private final Raft raft;
-    private final Persistence persistence;
+    private final ReplicaHost.Store store;
+    private final Peers peers;
+    private final Syncs syncs;
     /** A synced write of entries that Raft has yet to be told of, or 0. */
     private long withheldToken;
     /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
@@ -25,10 +28,12 @@ final class Outlet implements Output {
 
     private long awaitedIndex;
 
-    Outlet(Replica replica) {
+    Outlet(Replica replica, ReplicaHost.Parts parts) {
         this.replica = replica;
         this.raft = replica.raft();
-        this.persistence = replica.replicas().persistence;
+        this.store = parts.store();
+        this.peers = parts.peers();
+        this.syncs = parts.syncs();
     }
 
     void received(RaftMessage message) {
@@ -54,8 +59,7 @@ final class Outlet implements Output {
             return Offers.NONE;
         }
         // Syncing before sending costs the time of one sync, and saves half of the messages.
-        if (replica.peers().roundTripNanos()
-                > Math.max(SLOW_TRIP_NANOS, replica.replicas().syncs.usualNanos())) {
+        if (peers.roundTripNanos() > Math.max(SLOW_TRIP_NANOS, syncs.usualNanos())) {
             return Offers.WITH_ENTRIES;
         }
         // Only readers are waited for.
@@ -69,7 +73,7 @@ final class Outlet implements Output {
         }
         replica.quiescence.stamp(message);
         Urgency urgency = message.getRejected() ? Urgency.ROUND : urgency(message);
-        replica.peers().send(message.setUnhurried(urgency != Urgency.ROUND).build(), urgency);
+        peers.send(message.setUnhurried(urgency != Urgency.ROUND).build(), urgency);
     }
 
     private Urgency urgency(RaftMessage.Builder message) {
@@ -111,7 +115,7 @@ final class Outlet implements Output {
     @Override
     public void persist(RaftState change, long token) {
         boolean hasEntries = change.getEntriesCount() > 0;
-        persistence.log(replica, change, replica.replicas().syncs.watch(() -> {
+        store.log(replica, change, syncs.watch(() -> {
             if (hasEntries && isBehind()) {
                 withheldToken = token;
             } else {
@@ -133,6 +137,6 @@ final class Outlet implements Output {
     private boolean isBehind() {
         return !raft.isLeader()
                 && replica.applied() < raft.commit()
-                && (persistence.isBacklogged() || raft.committedBytesAfter(replica.applied()) > MAX_BEHIND_BYTES);
+                && (store.isBacklogged() || raft.committedBytesAfter(replica.applied()) > MAX_BEHIND_BYTES);
     }
 }

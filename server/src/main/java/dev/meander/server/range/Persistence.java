@@ -9,6 +9,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import dev.meander.server.rollback.DiskPeers;
+import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.DiskHistory;
@@ -29,14 +30,17 @@ import org.slf4j.LoggerFactory;
  * rows, and each changed replica with the part of its log that is not yet applied. So it retires all of the log before
  * it, and a split, a merge or a snapshot reaches the disk wholly or not at all.
  */
-public final class Persistence {
+public final class Persistence implements ReplicaHost.Store {
     private static final Logger LOG = LoggerFactory.getLogger(Persistence.class);
     private static final long EARLY_CHECKPOINT_BYTES = Heap.share(16 << 20, 64);
     private static final long BACKLOG_BYTES = Heap.share(96 << 20, 16);
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
 
-    private final Replicas replicas;
     private final Services services;
+    private final ReplicaTable table;
+    private final RollbackDetector rollback;
+    private final Runnable flushSoon;
+
     private final Disk disk;
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
@@ -54,9 +58,18 @@ public final class Persistence {
     private int checkpointsInFlight;
     private long bytesInFlight;
 
-    Persistence(Replicas replicas, Disk disk, NodeRecord saved) {
-        this.replicas = replicas;
-        this.services = replicas.services;
+    Persistence(
+            Services services,
+            ReplicaTable table,
+            RollbackDetector rollback,
+            Runnable flushSoon,
+            Disk disk,
+            NodeRecord saved) {
+        this.services = services;
+        this.table = table;
+        this.rollback = rollback;
+        this.flushSoon = flushSoon;
+
         this.disk = disk;
         this.cluster = saved.getCluster();
     }
@@ -70,11 +83,12 @@ public final class Persistence {
         identityChanged = true;
     }
 
+    @Override
     public boolean hasRoom() {
         return disk.hasRoom();
     }
 
-    /** Runs the task once everything so far is in a durable checkpoint. */
+    @Override
     public void checkpointSoon(Runnable durable) {
         if (onDurable.isEmpty()) {
             services.loop().execute(this::checkpoint);
@@ -82,17 +96,18 @@ public final class Persistence {
         onDurable.add(durable);
     }
 
-    /** What the next checkpoint will write. */
-    Changes changes() {
+    @Override
+    public Changes changes() {
         return changes;
     }
 
-    /** While true, applying waits for the disk. */
-    boolean isBacklogged() {
+    @Override
+    public boolean isBacklogged() {
         return changes.bytes() + bytesInFlight > BACKLOG_BYTES;
     }
 
-    void changed(Replica replica) {
+    @Override
+    public void changed(Replica replica) {
         if (!replica.unsaved) {
             replica.unsaved = true;
             changed.add(replica);
@@ -105,7 +120,8 @@ public final class Persistence {
         changes.putRecord(-replica.id(), Longs.toByteArray(replica.self()));
     }
 
-    void log(Replica replica, RaftState change, Runnable synced) {
+    @Override
+    public void log(Replica replica, RaftState change, Runnable synced) {
         changed(replica);
         batch.addRecords(LogBatch.Record.newBuilder().setRange(replica.id()).setChange(change));
         onSynced.add(synced);
@@ -118,7 +134,7 @@ public final class Persistence {
     void logHistory(DiskHistory history, Runnable synced) {
         batch.setHistory(history);
         onSynced.add(synced);
-        replicas.flushSoon();
+        flushSoon.run();
     }
 
     void flushLog() {
@@ -204,7 +220,7 @@ public final class Persistence {
     private void estimateLive(Changes written) {
         long items = 0;
         long bytes = 0;
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : table.all()) {
             items += replica.state().items();
             bytes += replica.state().bytes();
         }
@@ -212,13 +228,13 @@ public final class Persistence {
     }
 
     private void saveNode() {
-        if (replicas.rollback.takeChanged() || identityChanged) {
+        if (rollback.takeChanged() || identityChanged) {
             identityChanged = false;
             NodeRecord.Builder node = NodeRecord.newBuilder()
                     .setFormat(SavedState.FORMAT)
                     .setNode(services.node())
                     .setCluster(cluster);
-            replicas.rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));
+            rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }
         if (savedMapPosition != services.map().position()) {

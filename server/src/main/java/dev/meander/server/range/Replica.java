@@ -20,6 +20,7 @@ import dev.meander.server.lease.LeaseHolder;
 import dev.meander.server.lease.Quiescence;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.Step;
+import dev.meander.server.transport.Peers;
 import dev.meander.wire.Failure;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.RaftMessage;
@@ -45,7 +46,12 @@ public final class Replica implements Member {
         REMOVED
     }
 
-    private final Replicas replicas;
+    private final ReplicaHost host;
+    private final ReplicaHost.Store store;
+    private final ReplicaHost.Memory memory;
+    private final Cadence cadence;
+    private final Peers peers;
+    private final Quarantine quarantine;
     private final Services services;
     private final long self;
     private final Raft raft;
@@ -55,7 +61,7 @@ public final class Replica implements Member {
     private final Role role;
     final Quiescence quiescence;
     final LeaseHolder lease;
-    final LogKeeper logKeeper = new LogKeeper(this);
+    final LogKeeper logKeeper;
 
     private RangeDescriptor descriptor;
     private Span span;
@@ -75,9 +81,15 @@ public final class Replica implements Member {
     boolean awake;
     boolean unsaved;
 
-    Replica(Replicas replicas, ReplicaRecord record, RangeState state, Standing standing) {
-        this.replicas = replicas;
-        this.services = replicas.services;
+    Replica(ReplicaHost.Parts parts, ReplicaRecord record, RangeState state, Standing standing) {
+        this.host = parts.host();
+        this.store = parts.store();
+        this.memory = parts.memory();
+        this.cadence = parts.cadence();
+        this.peers = parts.peers();
+        this.quarantine = parts.quarantine();
+        this.services = parts.services();
+
         this.self = record.getReplica();
         this.descriptor = record.getRange();
         this.span = Wire.span(descriptor);
@@ -89,14 +101,16 @@ public final class Replica implements Member {
                 self,
                 record.getRaft(),
                 descriptor.getMembers(),
-                replicas.cadence.election(),
+                cadence.election(),
                 services.loop().random());
         Loop loop = services.loop();
-        this.quiescence = new Quiescence(this, replicas.cadence, replicas.peers::get, loop::nanos);
-        this.lease = new LeaseHolder(this, quiescence, new LeaseOwner(), replicas.cadence, loop::nanos, loop.random());
-        this.applier = new Applier(this, record.getRaft().getBaseIndex());
-        this.outlet = new Outlet(this);
-        this.role = new Role(this);
+        this.quiescence = new Quiescence(this, cadence, peers::view, loop::nanos);
+        this.lease = new LeaseHolder(this, quiescence, new LeaseOwner(), cadence, loop::nanos, loop.random());
+        this.applier = new Applier(this, parts, record.getRaft().getBaseIndex());
+        this.outlet = new Outlet(this, parts);
+        this.role = new Role(this, parts);
+        this.logKeeper =
+                new LogKeeper(this, services, memory::hasRoomForLogs, member -> host.sendSnapshot(this, member));
     }
 
     public long id() {
@@ -142,7 +156,7 @@ public final class Replica implements Member {
             return own;
         }
         // The merged range's writes wait only for the absorbing replica's lease.
-        Replica left = replicas.get(descriptor.getFrozenInto());
+        Replica left = host.neighbour(descriptor.getFrozenInto());
         return left != null && RangeMerge.mayYetAbsorb(left.descriptor, descriptor)
                 ? Math.min(own, left.lease.endNanos())
                 : 0;
@@ -153,7 +167,7 @@ public final class Replica implements Member {
         boolean covers = arrival.isCoveredBy(leaseEndNanos(), leaseNanos());
         if (!covers) {
             renewAfter(arrival.nanos(), onRenewed);
-            Replica absorbing = replicas.get(descriptor.getFrozenInto());
+            Replica absorbing = host.neighbour(descriptor.getFrozenInto());
             if (absorbing != null) {
                 absorbing.renewAfter(arrival.nanos(), onRenewed);
             }
@@ -163,14 +177,14 @@ public final class Replica implements Member {
 
     /** Whether it has lost rows to a bad block, and waits for another replica's. See {@link Quarantine}. */
     public boolean isQuarantined() {
-        return replicas.quarantine.affects(span);
+        return quarantine.affects(span);
     }
 
     /** Whether its rows are in memory; if not, they will be soon. */
     public boolean use(long nowNanos) {
         usedNanos = nowNanos;
         if (!state.resident()) {
-            replicas.residency.load(this);
+            memory.load(this);
         }
         return state.resident();
     }
@@ -178,15 +192,11 @@ public final class Replica implements Member {
     /** {@code repeatedMicros} is the part of the work that every server which the search needs has too. */
     public void recordRead(Area area, double micros, double repeatedMicros) {
         usedNanos = services.loop().nanos();
-        replicas.stir(this);
+        host.stir(this);
         lease.readMicros.add(micros);
         if (area instanceof Circle circle) {
             leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle, micros, repeatedMicros));
         }
-    }
-
-    public long retentionNanos() {
-        return descriptor.getRetentionMs() * 1_000_000L;
     }
 
     public RangeHint hint() {
@@ -208,7 +218,7 @@ public final class Replica implements Member {
     public boolean seemsWritable() {
         return raft.leader() != 0
                 && replicated()
-                && !peers().isFull(Ids.nodeOf(raft.leader()))
+                && !peers.isFull(Ids.nodeOf(raft.leader()))
                 && leadership().map(Leadership::obstacle).isEmpty();
     }
 
@@ -232,19 +242,8 @@ public final class Replica implements Member {
     }
 
     private String whyStuck() {
-        return replicas.rollback.isStuck() ? "; " + replicas.whyStuck() : "";
-    }
-
-    Services services() {
-        return services;
-    }
-
-    Replicas replicas() {
-        return replicas;
-    }
-
-    Peers peers() {
-        return replicas.peers;
+        String why = host.whyStuck();
+        return why == null ? "" : "; " + why;
     }
 
     @Override
@@ -303,9 +302,9 @@ public final class Replica implements Member {
 
     /** Tells the absorbing range's leader, if this replica's freeze is on the disk. */
     void reportFrozen() {
-        Replica left = replicas.get(descriptor.getFrozenInto());
+        Replica left = host.neighbour(descriptor.getFrozenInto());
         if (left != null && left.raft.leader() != 0 && savedGeneration == descriptor.getGeneration()) {
-            peers().to(Ids.nodeOf(left.raft.leader()))
+            peers.to(Ids.nodeOf(left.raft.leader()))
                     .addMerges(MergeSignal.newBuilder()
                             .setKind(MergeSignal.Kind.FROZEN)
                             .setLeft(left.id())
@@ -314,18 +313,17 @@ public final class Replica implements Member {
     }
 
     void wake() {
-        replicas.stir(this);
-        replicas.wake(this);
+        host.stir(this);
+        host.wake(this);
     }
 
     void receive(RaftMessage message) {
-        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW
-                && (replicas.residency.isAwaited(this) || isQuarantined())) {
+        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && (memory.isAwaited(this) || isQuarantined())) {
             // It could serve nothing until its rows are in. The leader asks again each tick, and then keeps the range.
             return;
         }
         raft.step(message);
-        quiescence.received(message, replicas.ticks());
+        quiescence.received(message, peers.ticks());
         outlet.received(message);
         if (message.getFrom() == raft.leader()) {
             complete = Math.max(complete, message.getComplete());
@@ -340,10 +338,10 @@ public final class Replica implements Member {
     void tick(long nowNanos) {
         int stride =
                 kind == RangeKind.CONTROL ? Cadence.controlTicks(services.map().serverCount()) : 1;
-        boolean settled = quiescence.tick(replicas.ticks(), stride);
+        boolean settled = quiescence.tick(peers.ticks(), stride);
         role.tick(nowNanos);
         if (kind == RangeKind.GROUND) {
-            settled &= lease.tick(nowNanos, replicas.ticks());
+            settled &= lease.tick(nowNanos, peers.ticks());
         }
         leadership().ifPresent(leader -> leader.tick(nowNanos));
         long dropTo = Math.min(applied(), leaderLogBase);
@@ -353,10 +351,10 @@ public final class Replica implements Member {
         } else if (dropTo > raft.baseIndex()) {
             raft.compact(dropTo);
         }
-        for (int i = idle ? replicas.cadence.turn() : 1; i > 0; i--) {
-            state.tidy(replicas.persistence.changes());
+        for (int i = idle ? cadence.turn() : 1; i > 0; i--) {
+            state.tidy(store.changes());
         }
-        replicas.wake(this);
+        host.wake(this);
         idle = settled && tickedIndex == applied() && tickedIndex == raft.lastIndex();
         tickedIndex = raft.lastIndex();
     }
@@ -395,17 +393,17 @@ public final class Replica implements Member {
             // A removed replica gets no more of the log, so it would not hear of its removal from that.
             for (long member : Wire.replicas(old.getMembers())) {
                 if (!Wire.isMember(next, member)) {
-                    peers().to(Ids.nodeOf(member)).addHints(hint());
+                    peers.to(Ids.nodeOf(member)).addHints(hint());
                 }
             }
         }
         if (next.getFrozenInto() != 0) {
-            replicas.persistence.checkpointSoon(() -> {});
+            store.checkpointSoon(() -> {});
         }
     }
 
     void replaceState(RangeState next) {
-        replicas.residency.cancel(this);
+        memory.cancel(this);
         services.layout().write(() -> state = next);
     }
 
@@ -454,12 +452,12 @@ public final class Replica implements Member {
 
         @Override
         public boolean awaitsRows() {
-            return replicas.residency.isAwaited(Replica.this);
+            return memory.isAwaited(Replica.this);
         }
 
         @Override
         public void send(long leader, ReaderReport.Builder report, Urgency urgency) {
-            peers().to(Ids.nodeOf(leader), urgency).addReports(report);
+            peers.to(Ids.nodeOf(leader), urgency).addReports(report);
         }
     }
 }

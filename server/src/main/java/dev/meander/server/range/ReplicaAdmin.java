@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Failure;
@@ -17,30 +18,43 @@ import org.jspecify.annotations.Nullable;
 
 /** What a recovery may do to one server's replicas, outside the rules of Raft. */
 public final class ReplicaAdmin {
-    private final Replicas replicas;
+    private final Services services;
+    private final ReplicaTable table;
+    private final Lifecycle lifecycle;
+    private final Persistence persistence;
+    private final RangeState.Factory states;
 
-    public ReplicaAdmin(Replicas replicas) {
-        this.replicas = replicas;
+    ReplicaAdmin(
+            Services services,
+            ReplicaTable table,
+            Lifecycle lifecycle,
+            Persistence persistence,
+            RangeState.Factory states) {
+        this.services = services;
+        this.table = table;
+        this.lifecycle = lifecycle;
+        this.persistence = persistence;
+        this.states = states;
     }
 
     public Collection<Replica> all() {
-        return replicas.all();
+        return table.all();
     }
 
     public @Nullable Replica get(long range) {
-        return replicas.get(range);
+        return table.get(range);
     }
 
     public @Nullable Replica owning(Key key) {
-        return replicas.owning(key);
+        return table.owning(key);
     }
 
     public Failure notHere(Key key) {
-        return replicas.notHere(key);
+        return table.notHere(key);
     }
 
     public RangeState.Factory states() {
-        return replicas.states;
+        return states;
     }
 
     /** Its state as of the last entry applied, and the rest of its log. */
@@ -50,11 +64,11 @@ public final class ReplicaAdmin {
 
     /** Reads its rows as they are now. {@code damaged} runs in place of {@code done} if it meets a bad block. */
     public void read(Replica replica, Disk.RowReader reader, Runnable done, Runnable damaged) {
-        replicas.persistence.read(replica, reader, read -> done.run(), damaged);
+        persistence.read(replica, reader, read -> done.run(), damaged);
     }
 
     public void whenSaved(Runnable saved) {
-        replicas.persistence.checkpointSoon(saved);
+        persistence.checkpointSoon(saved);
     }
 
     /** Proposes the next descriptor, unless another change of it is under way. */
@@ -65,7 +79,7 @@ public final class ReplicaAdmin {
     }
 
     public void seal(Span span) {
-        List.copyOf(replicas.overlapping(span)).forEach(Replica::seal);
+        List.copyOf(table.overlapping(span)).forEach(Replica::seal);
     }
 
     public boolean isSealed(Replica replica) {
@@ -73,7 +87,7 @@ public final class ReplicaAdmin {
     }
 
     public void discardSealed(Runnable saved) {
-        List.copyOf(all()).stream().filter(this::isSealed).forEach(replicas::destroy);
+        List.copyOf(all()).stream().filter(this::isSealed).forEach(lifecycle::destroy);
         whenSaved(saved);
     }
 
@@ -83,21 +97,20 @@ public final class ReplicaAdmin {
      */
     public boolean found(List<RangeDescriptor> ranges, List<RangeMeta> metas, Changes rows, Runnable saved) {
         List<Replica> replaced = ranges.stream()
-                .flatMap(range -> replicas.overlapping(Wire.span(range)).stream())
+                .flatMap(range -> table.overlapping(Wire.span(range)).stream())
                 .distinct()
                 .toList();
         if (!replaced.stream().allMatch(this::isSealed)) {
             return false;
         }
-        replaced.forEach(replicas::destroy);
-        ranges.forEach(range -> replicas.erase(Wire.span(range)));
-        replicas.persistence.changes().addAll(rows);
+        replaced.forEach(lifecycle::destroy);
+        ranges.forEach(range -> lifecycle.erase(Wire.span(range)));
+        persistence.changes().addAll(rows);
         for (int i = 0; i < ranges.size(); i++) {
             RangeDescriptor range = ranges.get(i);
-            long self = Wire.replicaOn(range, replicas.services.node());
+            long self = Wire.replicaOn(range, services.node());
             checkArgument(self != 0, "range %s has no replica here", range.getId());
-            replicas.create(
-                    Replicas.newborn(range, self), replicas.states.create(Wire.span(range), metas.get(i)), true);
+            lifecycle.create(Lifecycle.newborn(range, self), states.create(Wire.span(range), metas.get(i)), true);
         }
         whenSaved(saved);
         return true;

@@ -1,10 +1,7 @@
 package dev.meander.server.range;
 
-import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.BAD_BLOCKS;
-import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
 import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
-import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -18,68 +15,60 @@ import dev.meander.server.config.Setting;
 import dev.meander.server.range.Replica.Standing;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
+import dev.meander.server.transport.Peers;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Absent;
+import dev.meander.wire.Command;
 import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
-import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
-import dev.meander.wire.Server;
 import dev.meander.wire.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All the replicas on one server, which never overlap: their birth, their removal, and their turns to work. */
+/** Puts together all that keeps one server's replicas, and gives those their ticks and their turns to work. */
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     /** For how many election time-outs a restarted replica holds out for a unanimous election: see {@code rollback}. */
     private static final int DOUBT_ELECTIONS = 5;
 
-    final Services services;
-    final RangeState.Factory states;
-    final Cadence cadence;
-    final Syncs syncs;
-    final ReplicaScheduler scheduler;
+    private final Services services;
+    private final RangeState.Factory states;
+    private final Cadence cadence;
+    private final Syncs syncs;
+    private final ReplicaScheduler scheduler;
     public final ProposalBatcher batcher;
-    final Persistence persistence;
+    private final Persistence persistence;
     public final RollbackDetector rollback;
-    final Peers peers;
-    final Residency residency;
-    final Quarantine quarantine = new Quarantine();
+    private final Peers peers;
+    private final Residency residency;
+    private final Quarantine quarantine = new Quarantine();
     public final Strain strain;
-    final SnapshotSender snapshotSender;
+    private final SnapshotSender snapshotSender;
 
     private final SnapshotReceiver snapshotReceiver;
     private final Inbox inbox;
+    private final ReplicaTable table;
+    private final Lifecycle lifecycle;
+    private final Reshaping reshaping;
     private final ParallelApply parallelApply;
     /** The replicas that have been woken since any last took a turn. None is in it twice. */
     private final List<Replica> woken = new ArrayList<>();
 
-    private final Map<Long, Replica> byId = new HashMap<>();
-    private final TreeMap<Key, Replica> byStart = new TreeMap<>();
-    /** The last replica id of each range that has been removed from here, so that no late message revives it. */
-    private final Map<Long, Long> removed;
-
-    private long ticks;
     /** Some replica may not be idle. */
     private boolean stirring = true;
-
-    private boolean importing;
 
     /** {@code refuse} stops the server for good, with a message for the operator. */
     public Replicas(
@@ -97,20 +86,25 @@ public final class Replicas {
                 saved.node(),
                 services.loop().random().nextLong(1, Long.MAX_VALUE),
                 services.loop().nanos());
-        this.persistence = new Persistence(this, disk, saved.node());
-        this.peers = new Peers(this);
-        this.residency = new Residency(this);
-        this.strain = new Strain(this);
-        this.snapshotSender = new SnapshotSender(this);
-        this.snapshotReceiver = new SnapshotReceiver(this);
+        this.table = new ReplicaTable(services, saved.removed());
+        this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
+        this.peers = new Peers(services, cadence, new PeersHost());
+        this.residency = new Residency(services, table, persistence);
+        this.strain = new Strain(services, table, peers, residency::isImporting);
+        this.snapshotSender = new SnapshotSender(services, persistence, residency);
+        ReplicaHost.Parts parts = new ReplicaHost.Parts(
+                services, cadence, peers, quarantine, batcher, syncs, scheduler, persistence, residency, new Host());
+        this.lifecycle = new Lifecycle(parts, table, persistence, residency, rollback, this::redeliver);
         this.parallelApply = new ParallelApply(
                 services.loop(),
                 services.settings().applyThreads(services.loop().processors()));
-        this.inbox = new Inbox(this);
-        this.removed = saved.removed();
+        this.reshaping = new Reshaping(services, table, lifecycle, persistence, states);
+        this.snapshotReceiver =
+                new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
+        this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender);
         for (ReplicaRecord record : saved.replicas()) {
             RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
-            Replica replica = add(new Replica(this, record, state, Standing.UNCONFIRMED));
+            Replica replica = lifecycle.add(record, state, Standing.UNCONFIRMED);
             replica.savedGeneration = record.getRange().getGeneration();
             // The next checkpoint retires the log that this record was replayed from.
             persistence.changed(replica);
@@ -124,12 +118,8 @@ public final class Replicas {
         return persistence;
     }
 
-    boolean importing() {
-        return importing;
-    }
-
     public void setImporting(boolean importing) {
-        this.importing = importing;
+        residency.setImporting(importing);
     }
 
     public boolean confirmed() {
@@ -148,39 +138,36 @@ public final class Replicas {
                 + " to confirm that its disk is not an old copy; if that cannot be, run `meander recover`";
     }
 
+    public ReplicaAdmin admin() {
+        return new ReplicaAdmin(services, table, lifecycle, persistence, states);
+    }
+
     public @Nullable Replica get(long range) {
-        return byId.get(range);
+        return table.get(range);
     }
 
     /** In key order. A view. */
     public Collection<Replica> all() {
-        return byStart.values();
+        return table.all();
     }
 
     public @Nullable Replica owning(Key key) {
-        Map.Entry<Key, Replica> entry = byStart.floorEntry(key);
-        return entry != null && entry.getValue().span().contains(key) ? entry.getValue() : null;
+        return table.owning(key);
     }
 
     /** The first replica that ends after the key. */
     public @Nullable Replica ceiling(Key key) {
-        Replica owner = owning(key);
-        Map.Entry<Key, Replica> next = owner == null ? byStart.higherEntry(key) : null;
-        return next == null ? owner : next.getValue();
+        return table.ceiling(key);
     }
 
     /** In key order. A view. */
     public Collection<Replica> overlapping(Span span) {
-        Replica first = owning(span.start());
-        return byStart.subMap(first == null ? span.start() : first.span().start(), span.end())
-                .values();
+        return table.overlapping(span);
     }
 
     /** The answer to a request for a key that no replica here owns. */
     public Failure notHere(Key key) {
-        Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, "the range is not on this server").toBuilder();
-        ClusterMap.Route route = services.map().route(key);
-        return (route == null ? failure : failure.addHints(route.hint())).build();
+        return table.notHere(key);
     }
 
     /** Makes one of a new cluster's first ranges, with this node as its only voter. */
@@ -194,11 +181,17 @@ public final class Replicas {
                 .setLeaseMs((int) services.settings().get(Setting.LEASE_MS))
                 .setRetentionMs((int) services.settings().get(Setting.RETENTION_MS))
                 .build();
-        create(newborn(range, self), states.create(span, meta), true);
+        lifecycle.create(Lifecycle.newborn(range, self), states.create(span, meta), true);
     }
 
     public void receive(PeerBatch batch) {
-        if (peers.admit(batch) && confirmed()) {
+        long now = services.loop().nanos();
+        if (batch.getTo() != services.node() || !rollback.admit(batch, now)) {
+            return;
+        }
+        long echoNanos = batch.getEchoBoot() == rollback.boot() ? batch.getEchoNanos() : 0;
+        peers.heard(batch, echoNanos, now);
+        if (confirmed()) {
             inbox.deliver(batch);
         }
     }
@@ -235,7 +228,8 @@ public final class Replicas {
 
     public void tick() {
         long now = services.loop().nanos();
-        boolean turn = ++ticks % cadence.turn() == 0;
+        peers.countTick();
+        boolean turn = peers.ticks() % cadence.turn() == 0;
         strain.tick(now);
         rollback.tick(now);
         syncs.tick();
@@ -245,13 +239,13 @@ public final class Replicas {
             for (Replica replica : List.copyOf(all())) {
                 tick(replica, now, all);
                 if (turn) {
-                    removeIfGarbage(replica);
+                    lifecycle.removeIfGarbage(replica);
                 }
             }
             residency.tick(now);
         }
         if (confirmed()) {
-            quarantine.outside(all().stream().map(Replica::span)).forEach(this::erase);
+            quarantine.outside(all().stream().map(Replica::span)).forEach(lifecycle::erase);
         }
         inbox.tick(now);
         snapshotReceiver.tick(now);
@@ -263,7 +257,7 @@ public final class Replicas {
             if (rollback.hasHeardFromAll(replica.raft().members(), services.node())) {
                 replica.raft().doubtFor(DOUBT_ELECTIONS * cadence.election());
             }
-            activate(replica);
+            lifecycle.activate(replica);
         }
         if (replica.standing == Standing.ACTIVE && (evenIfIdle || !replica.idle)) {
             replica.tick(nowNanos);
@@ -305,129 +299,6 @@ public final class Replicas {
         hit.forEach(Replica::wake);
     }
 
-    /** Deletes the span's rows with the next checkpoint. */
-    void erase(Span span) {
-        persistence.changes().deleteRows(span);
-        quarantine.erased(span);
-    }
-
-    /** Gives the replica every tick again. */
-    void stir(Replica replica) {
-        replica.idle = false;
-        stirring = true;
-    }
-
-    long ticks() {
-        return ticks;
-    }
-
-    /** The first state of a new range. Its log starts above zero, so a later member can only begin from a snapshot. */
-    static ReplicaRecord newborn(RangeDescriptor range, long self) {
-        return ReplicaRecord.newBuilder()
-                .setRange(range)
-                .setReplica(self)
-                .setRaft(RaftState.newBuilder().setTerm(1).setBaseIndex(1).setBaseTerm(1))
-                .build();
-    }
-
-    Replica create(ReplicaRecord record, RangeState state, boolean campaign) {
-        Replica replica = add(new Replica(this, record, state, Standing.UNSAVED));
-        activateOnceSaved(replica, () -> {
-            if (campaign) {
-                replica.raft().campaign();
-            }
-        });
-        return replica;
-    }
-
-    void activateOnceSaved(Replica replica, Runnable then) {
-        replica.standing = Standing.UNSAVED;
-        persistence.changed(replica);
-        persistence.checkpointSoon(() -> {
-            if (replica.standing == Standing.UNSAVED) {
-                activate(replica);
-                then.run();
-            }
-        });
-    }
-
-    boolean wasRemoved(long range, long replica) {
-        return replica <= removed.getOrDefault(range, 0L);
-    }
-
-    /** Removes the replica if the map proves that it has left its range, or its range has been absorbed. */
-    void removeIfGarbage(Replica replica) {
-        if (confirmed() && replica.standing != Standing.REMOVED && isSuperseded(replica.descriptor(), replica.self())) {
-            RangeDescriptor successor =
-                    requireNonNull(services.map().route(replica.span().start())).range();
-            if (isGivenUp() || (successor.getRevived() && successor.getId() != replica.id())) {
-                // It may be the best copy of some keys, or hold writes that only its folder will keep.
-                replica.seal();
-                return;
-            }
-            Replica left = get(replica.descriptor().getFrozenInto());
-            // A left neighbour that has yet to apply the merge needs these rows.
-            if ((left == null
-                            || left.descriptor().getGeneration()
-                                    > replica.descriptor().getFrozenAt())
-                    && mayDiscard(replica)) {
-                destroy(replica);
-            }
-        }
-    }
-
-    private boolean isGivenUp() {
-        Server self = services.map().server(services.node());
-        return self != null && self.getState() == Server.State.GONE;
-    }
-
-    boolean mayDiscard(Replica replica) {
-        return rollback.mayDiscard(
-                replica.descriptor().getMembers(),
-                services.node(),
-                services.loop().nanos());
-    }
-
-    boolean isSuperseded(RangeDescriptor range, long replica) {
-        ClusterMap.Route route = services.map().route(Wire.span(range).start());
-        return route != null
-                && route.range().getGeneration() >= range.getGeneration()
-                && (route.range().getId() != range.getId() || !Wire.isMember(route.range(), replica));
-    }
-
-    void destroy(Replica replica) {
-        services.counters().count(REPLICAS_REMOVED);
-        retire(replica);
-        erase(replica.span());
-    }
-
-    /** Removes the replica but not its rows. */
-    void retire(Replica replica) {
-        replica.standing = Standing.REMOVED;
-        services.layout().write(() -> {
-            byId.remove(replica.id());
-            byStart.remove(replica.span().start());
-        });
-        removed.put(replica.id(), replica.self());
-        residency.cancel(replica);
-        persistence.removed(replica);
-        replica.resign();
-    }
-
-    void wake(Replica replica) {
-        if (!replica.awake) {
-            replica.awake = true;
-            woken.add(replica);
-            scheduler.addTurn(() -> {
-                applyTogether();
-                replica.awake = false;
-                if (replica.standing == Standing.ACTIVE) {
-                    replica.advance();
-                }
-            });
-        }
-    }
-
     /** Before the first of the woken replicas takes its turn. */
     private void applyTogether() {
         if (woken.size() > 1 && parallelApply.hasThreads()) {
@@ -444,25 +315,78 @@ public final class Replicas {
         woken.clear();
     }
 
-    void flushSoon() {
-        scheduler.beginSoon();
-    }
-
-    private Replica add(Replica replica) {
-        checkState(overlapping(replica.span()).isEmpty(), "range %s overlaps another replica", replica.id());
-        stir(replica);
-        services.layout().write(() -> {
-            byId.put(replica.id(), replica);
-            byStart.put(replica.span().start(), replica);
-        });
-        services.map().learn(replica.hint());
-        return replica;
-    }
-
-    private void activate(Replica replica) {
-        replica.standing = Standing.ACTIVE;
-        replica.wake();
+    private void redeliver(Replica replica) {
         inbox.redeliver(replica);
+    }
+
+    private final class Host implements ReplicaHost {
+        @Override
+        public @Nullable Replica neighbour(long range) {
+            return table.get(range);
+        }
+
+        @Override
+        public void stir(Replica replica) {
+            replica.idle = false;
+            stirring = true;
+        }
+
+        @Override
+        public void wake(Replica replica) {
+            if (!replica.awake) {
+                replica.awake = true;
+                woken.add(replica);
+                scheduler.addTurn(() -> {
+                    applyTogether();
+                    replica.awake = false;
+                    if (replica.standing == Standing.ACTIVE) {
+                        replica.advance();
+                    }
+                });
+            }
+        }
+
+        @Override
+        public void reshape(Replica replica, Command command) {
+            reshaping.apply(replica, command);
+        }
+
+        @Override
+        public void sendSnapshot(Replica replica, long member) {
+            snapshotSender.send(replica, member);
+        }
+
+        @Override
+        public SplitPolicy newSplitPolicy(Replica replica) {
+            return new SplitPolicy(strain.viewOf(replica), services);
+        }
+
+        @Override
+        public @Nullable String whyStuck() {
+            return rollback.isStuck() ? Replicas.this.whyStuck() : null;
+        }
+    }
+
+    private final class PeersHost implements Peers.Host {
+        @Override
+        public void flushSoon() {
+            scheduler.beginSoon();
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return persistence.hasRoom();
+        }
+
+        @Override
+        public boolean isDiskStuck() {
+            return syncs.isStuck();
+        }
+
+        @Override
+        public void sign(PeerBatch.Builder batch) {
+            rollback.sign(batch.setDiskSlow(syncs.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
+        }
     }
 
     private final class DiskOwner implements RollbackDetector.Owner {
@@ -538,7 +462,7 @@ public final class Replicas {
     private final class RoundOutput implements ReplicaScheduler.Output {
         @Override
         public boolean deliverToSelf() {
-            return peers.deliverToSelf(inbox);
+            return peers.deliverToSelf(inbox::deliver);
         }
 
         @Override

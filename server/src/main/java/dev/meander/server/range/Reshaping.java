@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.wire.Command;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import java.util.List;
@@ -14,10 +16,37 @@ import org.slf4j.LoggerFactory;
 final class Reshaping {
     private static final Logger LOG = LoggerFactory.getLogger(Reshaping.class);
 
-    private Reshaping() {}
+    private final Services services;
+    private final ReplicaTable table;
+    private final Lifecycle lifecycle;
+    private final Persistence persistence;
+    private final RangeState.Factory states;
 
-    static void split(Replica parent, List<RangeDescriptor> parts) {
-        Replicas replicas = parent.replicas();
+    Reshaping(
+            Services services,
+            ReplicaTable table,
+            Lifecycle lifecycle,
+            Persistence persistence,
+            RangeState.Factory states) {
+        this.services = services;
+        this.table = table;
+        this.lifecycle = lifecycle;
+        this.persistence = persistence;
+        this.states = states;
+    }
+
+    void apply(Replica replica, Command command) {
+        services.layout().write(() -> {
+            if (command.hasSplit()) {
+                split(replica, command.getSplit().getPartsList());
+            } else {
+                merge(replica, command.getMerge());
+            }
+        });
+    }
+
+    private void split(Replica parent, List<RangeDescriptor> parts) {
+
         boolean leading = parent.raft().isLeader();
         if (leading) {
             LOG.info(
@@ -27,44 +56,43 @@ final class Reshaping {
                     parent.state().items());
         }
         parent.describe(parts.getFirst());
-        parent.lease.readMicros.restart(parent.services().loop().nanos());
+        parent.lease.readMicros.restart(services.loop().nanos());
         // A crowd's writes cost their leader most, so its pieces start out led by all who are known to be alive.
         List<Long> leaders = parent.state().items() > 0 ? parent.descriptor().getReadersList() : List.of();
         for (int i = parts.size() - 1; i > 0; i--) {
             RangeDescriptor part = parts.get(i);
             boolean campaign = leaders.size() > 1 ? leaders.get(i % leaders.size()) == parent.self() : leading;
-            RangeState state = parent.state().splitOff(Wire.span(part).start(), replicas.persistence.changes());
-            if (replicas.wasRemoved(part.getId(), parent.self())) {
-                replicas.persistence.changes().deleteRows(Wire.span(part));
+            RangeState state = parent.state().splitOff(Wire.span(part).start(), persistence.changes());
+            if (table.wasRemoved(part.getId(), parent.self())) {
+                persistence.changes().deleteRows(Wire.span(part));
                 continue;
             }
-            Replica child = replicas.create(Replicas.newborn(part, parent.self()), state, campaign);
+            Replica child = lifecycle.create(Lifecycle.newborn(part, parent.self()), state, campaign);
             child.lease.inherit(parent.lease);
             child.usedNanos = parent.usedNanos;
         }
     }
 
-    static void merge(Replica left, RangeDescriptor merged) {
-        Replicas replicas = left.replicas();
-        Replica right =
-                requireNonNull(replicas.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
+    private void merge(Replica left, RangeDescriptor merged) {
+
+        Replica right = requireNonNull(table.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
         checkState(right.descriptor().getFrozenInto() == left.id(), "range %s is not frozen", right.id());
         RangeMeta meta = RangeState.merged(left.state().meta(), right.state().meta());
         boolean resident = left.state().resident() || right.state().resident();
-        left.state().save(replicas.persistence.changes());
-        right.state().save(replicas.persistence.changes());
+        left.state().save(persistence.changes());
+        right.state().save(persistence.changes());
         if (left.raft().isLeader()) {
             LOG.info("range {} absorbs range {}", left.id(), right.id());
         }
-        replicas.retire(right);
+        lifecycle.retire(right);
         left.describe(merged);
-        RangeState state = replicas.states.create(left.span(), meta);
+        RangeState state = states.create(left.span(), meta);
         if (left.state().resident() && right.state().resident()) {
             state.takeOver(left.state(), right.state());
         }
         left.replaceState(state);
         if (resident) {
-            left.use(left.services().loop().nanos());
+            left.use(services.loop().nanos());
         }
     }
 }

@@ -21,7 +21,7 @@ import java.util.Map;
  * Keeps ranges' rows in memory within the budget: loads on first use, fills up in the background, evicts the coldest.
  * Room is made before a load begins, so a load that finds none waits.
  */
-final class Residency {
+final class Residency implements ReplicaHost.Memory {
     private static final int MAX_READS = 2;
 
     /** A range that has just been loaded stays this long, so that those who waited for it get their turn. */
@@ -39,8 +39,10 @@ final class Residency {
     /** An import may go on a little after it counts as over. */
     private static final long IMPORT_TAIL_NANOS = 300_000_000L;
 
-    private final Replicas replicas;
     private final Services services;
+    private final ReplicaTable table;
+    private final Persistence persistence;
+
     private final long budget;
     /** Replicas that want their rows; with a loader once the read has begun, after which they must not apply. */
     private final Map<Replica, RangeState.Loader> reading = new LinkedHashMap<>();
@@ -55,6 +57,7 @@ final class Residency {
     private final Map<Replica, Long> staying = new HashMap<>();
 
     private final List<Runnable> listeners = new ArrayList<>();
+    private boolean importing;
     private int reads;
 
     /** Of rows and logs, as of the last tick, load or eviction. */
@@ -66,26 +69,39 @@ final class Residency {
 
     private long logBytes;
 
-    Residency(Replicas replicas) {
-        this.replicas = replicas;
-        this.services = replicas.services;
+    Residency(Services services, ReplicaTable table, Persistence persistence) {
+        this.services = services;
+        this.table = table;
+        this.persistence = persistence;
+
         this.budget = services.settings().memoryBytes();
+    }
+
+    @Override
+    public boolean isImporting() {
+        return importing;
+    }
+
+    void setImporting(boolean importing) {
+        this.importing = importing;
     }
 
     void onLoaded(Runnable listener) {
         listeners.add(listener);
     }
 
-    boolean isLoading(Replica replica) {
+    @Override
+    public boolean isLoading(Replica replica) {
         return !reading.isEmpty() && reading.containsKey(replica);
     }
 
-    /** Whether its rows are being read, or wait their turn. */
-    boolean isAwaited(Replica replica) {
+    @Override
+    public boolean isAwaited(Replica replica) {
         return isLoading(replica) || wanted.contains(replica);
     }
 
-    boolean hasRoomForLogs() {
+    @Override
+    public boolean hasRoomForLogs() {
         return logBytes < budget / 8;
     }
 
@@ -93,7 +109,8 @@ final class Residency {
      * Whether the replica can apply the command now; if not, its rows will soon be in memory. A range that an import
      * finds empty leaves memory, since loading it once afterwards, in key order, costs a fraction of inserting its rows.
      */
-    boolean prepare(Replica replica, Command command, long nowNanos) {
+    @Override
+    public boolean prepare(Replica replica, Command command, long nowNanos) {
         RangeState state = replica.state();
         if ((state.resident() && !isWorthShedding(replica)) || state.needsRows(command)) {
             if (!replica.use(nowNanos) && !isLoading(replica)) {
@@ -105,7 +122,7 @@ final class Residency {
             evict(state);
             services.counters().count(RANGES_FILLED_ON_DISK);
         }
-        if (replicas.importing() || imported.containsKey(replica)) {
+        if (importing || imported.containsKey(replica)) {
             imported.put(replica, nowNanos);
         }
         return true;
@@ -113,12 +130,13 @@ final class Residency {
 
     /** The leader of a home looks up every name. */
     private boolean isWorthShedding(Replica replica) {
-        return replicas.importing()
+        return importing
                 && replica.state().items() == 0
                 && (replica.kind() == RangeKind.GROUND || !replica.raft().isLeader());
     }
 
-    void load(Replica replica) {
+    @Override
+    public void load(Replica replica) {
         if (!isAwaited(replica) && !replica.isQuarantined()) {
             if (replica.kind() == RangeKind.HOME) {
                 wanted.addFirst(replica);
@@ -165,7 +183,8 @@ final class Residency {
         checkState(snapshotBytes >= 0, "more memory is released than was reserved");
     }
 
-    void cancel(Replica replica) {
+    @Override
+    public void cancel(Replica replica) {
         reading.remove(replica);
         wanted.remove(replica);
         imported.remove(replica);
@@ -175,7 +194,7 @@ final class Residency {
     void tick(long nowNanos) {
         used = 0;
         logBytes = 0;
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : table.all()) {
             used += replica.state().memoryBytes();
             logBytes += replica.raft().logBytes();
         }
@@ -183,7 +202,7 @@ final class Residency {
         used += Math.min(logBytes, budget / 2);
         makeRoom(0);
         startReads();
-        if (!replicas.importing()) {
+        if (!importing) {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
         }
         fill();
@@ -193,7 +212,7 @@ final class Residency {
         if (reads > 0 || !wanted.isEmpty()) {
             return;
         }
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : table.all()) {
             if (!imported.containsKey(replica) && loadIfRoom(replica)) {
                 return;
             }
@@ -208,7 +227,7 @@ final class Residency {
         if (used <= bytes) {
             return true;
         }
-        List<Replica> coldestFirst = replicas.all().stream()
+        List<Replica> coldestFirst = table.all().stream()
                 .filter(replica -> replica.state().memoryBytes() > 0 && !staying.containsKey(replica))
                 .sorted(Comparator.comparing((Replica replica) ->
                                 replica.kind() == RangeKind.HOME && now - replica.usedNanos < WARM_HOME_NANOS)
@@ -224,7 +243,7 @@ final class Residency {
     }
 
     private void evict(RangeState state) {
-        state.save(replicas.persistence.changes());
+        state.save(persistence.changes());
         services.layout().write(state::evict);
     }
 
@@ -247,7 +266,7 @@ final class Residency {
             RangeState.Loader loader = replica.state().loader();
             reading.put(replica, loader);
             reads++;
-            replicas.persistence.read(replica, loader, done -> finish(replica, done, bytes), () -> {
+            persistence.read(replica, loader, done -> finish(replica, done, bytes), () -> {
                 reading.remove(replica, loader);
                 finish(replica, loader, bytes);
                 // Those who wait for it must try another replica.

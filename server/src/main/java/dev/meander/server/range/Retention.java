@@ -1,7 +1,8 @@
 package dev.meander.server.range;
 
-import dev.meander.wire.Command;
+import dev.meander.server.base.Member;
 import java.util.ArrayDeque;
+import java.util.function.LongPredicate;
 
 /** Has a range forget its notes or receipts, once this leader has itself seen them complete for the retention time. */
 final class Retention {
@@ -9,8 +10,8 @@ final class Retention {
 
     private record Sample(long mark, long completeNanos) {}
 
-    private final Replica replica;
-    private final Leadership leadership;
+    private final Member replica;
+    private final LongPredicate forget;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private RangeState state;
     /** The newest mark, and the index that must be complete before its time starts to count. */
@@ -19,17 +20,18 @@ final class Retention {
     private long markIndex;
     private long sampledNanos;
 
-    Retention(Replica replica, Leadership leadership) {
+    /** {@code forget} proposes to forget up to a mark, and says whether it could. */
+    Retention(Member replica, RangeState state, LongPredicate forget) {
         this.replica = replica;
-        this.leadership = leadership;
-        this.state = replica.state();
+        this.state = state;
+        this.forget = forget;
     }
 
     @SuppressWarnings("ReferenceEquality") // the very same state
-    void tick(long nowNanos, long complete) {
-        if (state != replica.state()) {
+    void tick(RangeState current, long nowNanos, long complete) {
+        if (state != current) {
             // A merge has brought in notes whose numbers were counted elsewhere.
-            state = replica.state();
+            state = current;
             samples.clear();
             mark = 0;
             markIndex = 0;
@@ -46,13 +48,7 @@ final class Retention {
             sampledNanos = nowNanos;
         }
         Sample oldest = samples.peek();
-        // Never behind a merge entry, for the same reason, nor in a range that is about to be absorbed.
-        if (oldest != null
-                && nowNanos - oldest.completeNanos >= replica.retentionNanos()
-                && leadership.mayReshape()
-                && leadership.obstacle() == null
-                && leadership.propose(
-                        Command.newBuilder().setForget(oldest.mark).build(), result -> {}, () -> {})) {
+        if (oldest != null && nowNanos - oldest.completeNanos >= replica.retentionNanos() && forget.test(oldest.mark)) {
             samples.remove();
         }
     }

@@ -6,8 +6,11 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.Services;
+import dev.meander.server.transport.Peers;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,12 @@ final class Role {
 
     private final Replica replica;
     private final Raft raft;
+    private final Services services;
+    private final Peers peers;
+
+    /** By the time of the election. */
+    private final LongFunction<Leadership> newLeadership;
+
     private @Nullable Leadership leadership;
     private long electedTerm;
     private long electedNanos;
@@ -27,10 +36,13 @@ final class Role {
     private long loggedLeader;
     private long loggedTerm;
 
-    Role(Replica replica) {
+    Role(Replica replica, ReplicaHost.Parts parts) {
+        this.services = parts.services();
+        this.peers = parts.peers();
+        this.newLeadership = nanos -> new Leadership(replica, parts, nanos);
         this.replica = replica;
         this.raft = replica.raft();
-        this.leaderSeenNanos = replica.services().loop().nanos();
+        this.leaderSeenNanos = services.loop().nanos();
     }
 
     Optional<Leadership> leadership() {
@@ -40,8 +52,7 @@ final class Role {
 
     boolean lacksMajority(long nowNanos) {
         return raft.leader() == 0
-                && nowNanos - leaderSeenNanos
-                        > replica.services().map().failover().electionNanos();
+                && nowNanos - leaderSeenNanos > services.map().failover().electionNanos();
     }
 
     void tick(long nowNanos) {
@@ -60,7 +71,7 @@ final class Role {
     /** Catches up with Raft's changes of term and leader. */
     void follow(long nowNanos) {
         if (replica.kind() == RangeKind.CONTROL && raft.leader() != loggedLeader) {
-            logControlLeader(nowNanos);
+            logControlLeader();
         }
         if (leadership().isEmpty()) {
             resign();
@@ -68,21 +79,21 @@ final class Role {
         if (raft.isLeader() && raft.term() != electedTerm) {
             electedTerm = raft.term();
             electedNanos = nowNanos;
-            replica.services().counters().count(ELECTIONS_WON);
+            services.counters().count(ELECTIONS_WON);
         }
         if (raft.leader() != 0 && raft.term() != announcedTerm) {
             announcedTerm = raft.term();
-            replica.services().map().learn(replica.hint());
+            services.map().learn(replica.hint());
         }
     }
 
-    private void logControlLeader(long nowNanos) {
+    private void logControlLeader() {
         if (loggedLeader != 0) {
             LOG.info(
                     "{} no longer leads the control range: {}; last heard: {}",
                     nameOf(loggedLeader),
                     whyLeaderWasLost(),
-                    silences(nowNanos));
+                    silences());
         }
         loggedLeader = raft.leader();
         loggedTerm = raft.term();
@@ -98,25 +109,21 @@ final class Role {
         return loggedLeader == replica.self() ? "it has no majority behind it" : "it has fallen silent";
     }
 
-    private List<String> silences(long nowNanos) {
+    private List<String> silences() {
         return Wire.replicas(raft.members()).stream()
                 .filter(member -> member != replica.self())
-                .map(member -> {
-                    long heard = replica.peers().get(Ids.nodeOf(member)).heardNanos;
-                    return nameOf(member)
-                            + (heard == Peer.NEVER ? " never" : " " + (nowNanos - heard) / 1_000_000 + " ms ago");
-                })
+                .map(member -> nameOf(member) + " " + peers.lastHeard(Ids.nodeOf(member)))
                 .toList();
     }
 
     private String nameOf(long member) {
-        return replica.services().nameOf(Ids.nodeOf(member));
+        return services.nameOf(Ids.nodeOf(member));
     }
 
     /** Does a leader's duties, if it has any. Returns the index up to which they show the log complete, or 0. */
     long lead(long nowNanos) {
         if (leadership == null && raft.isLeader() && replica.applied() >= raft.termStart()) {
-            leadership = new Leadership(replica, electedNanos);
+            leadership = newLeadership.apply(electedNanos);
         }
         return leadership == null ? 0 : leadership.advance(nowNanos);
     }

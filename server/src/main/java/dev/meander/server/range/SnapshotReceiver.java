@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +49,31 @@ final class SnapshotReceiver {
         }
     }
 
-    private final Replicas replicas;
     private final Services services;
+    private final ReplicaTable table;
+    private final Lifecycle lifecycle;
+    private final Persistence persistence;
+    private final Residency residency;
+    private final RangeState.Factory states;
+    private final BooleanSupplier confirmed;
+
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
-    SnapshotReceiver(Replicas replicas) {
-        this.replicas = replicas;
-        this.services = replicas.services;
+    SnapshotReceiver(
+            Services services,
+            ReplicaTable table,
+            Lifecycle lifecycle,
+            Persistence persistence,
+            Residency residency,
+            RangeState.Factory states,
+            BooleanSupplier confirmed) {
+        this.services = services;
+        this.table = table;
+        this.lifecycle = lifecycle;
+        this.persistence = persistence;
+        this.residency = residency;
+        this.states = states;
+        this.confirmed = confirmed;
     }
 
     void tick(long nowNanos) {
@@ -67,7 +86,7 @@ final class SnapshotReceiver {
     }
 
     private void release(Transfer transfer) {
-        replicas.residency.release(transfer.reservedBytes);
+        residency.release(transfer.reservedBytes);
     }
 
     void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
@@ -81,9 +100,9 @@ final class SnapshotReceiver {
             abandon(other -> other.range == range && now - other.heardNanos > IDLE_NANOS / 6);
             if (transfer == null
                     && transfers.size() < MAX_TRANSFERS
-                    && !replicas.persistence.isBacklogged()
+                    && !persistence.isBacklogged()
                     && transfers.values().stream().noneMatch(other -> other.range == range)
-                    && replicas.residency.reserve(bytes)) {
+                    && residency.reserve(bytes)) {
                 transfers.put(chunk.getTransfer(), new Transfer(range, bytes, now));
                 accept.run();
                 return;
@@ -94,7 +113,7 @@ final class SnapshotReceiver {
                 release(transfer);
             }
             Failure hints =
-                    replicas.notHere(Wire.span(chunk.getRecord().getRange()).start());
+                    table.notHere(Wire.span(chunk.getRecord().getRange()).start());
             reply.accept(
                     Message.newBuilder().setFailure(hints.toBuilder().setMessage(refusal == null ? "busy" : refusal)));
         } else if (chunk.hasRecord()) {
@@ -115,13 +134,13 @@ final class SnapshotReceiver {
 
     private @Nullable String refusal(ReplicaRecord record, boolean ifAbsent) {
         RangeDescriptor range = record.getRange();
-        Replica existing = replicas.get(range.getId());
+        Replica existing = table.get(range.getId());
         if (Ids.nodeOf(record.getReplica()) != services.node()
-                || replicas.wasRemoved(range.getId(), record.getReplica())
-                || replicas.isSuperseded(range, record.getReplica())) {
+                || table.wasRemoved(range.getId(), record.getReplica())
+                || table.isSuperseded(range, record.getReplica())) {
             return "that replica is no more";
         }
-        if (!replicas.confirmed() || !replicas.persistence.hasRoom()) {
+        if (!confirmed.getAsBoolean() || !persistence.hasRoom()) {
             return "this disk is not ready";
         }
         if (existing != null
@@ -130,10 +149,10 @@ final class SnapshotReceiver {
                         || !needs(existing, record.getRaft().getBaseIndex(), ifAbsent))) {
             return "the replica does not need this copy";
         }
-        if (existing != null && !replicas.mayDiscard(existing)) {
+        if (existing != null && !lifecycle.mayDiscard(existing)) {
             return "the replica waits for a word from a silent voter";
         }
-        for (Replica other : replicas.overlapping(Wire.span(range))) {
+        for (Replica other : table.overlapping(Wire.span(range))) {
             if (other.id() != range.getId() && other.descriptor().getFrozenInto() != range.getId()) {
                 // Most often a parent that has yet to apply the split which will make this replica.
                 services.counters().count(SNAPSHOTS_OVERLAPPING);
@@ -152,24 +171,24 @@ final class SnapshotReceiver {
 
     private void install(ReplicaRecord record, Changes rows, Runnable saved) {
         Span span = Wire.span(record.getRange());
-        Replica replica = replicas.get(record.getRange().getId());
-        for (Replica other : List.copyOf(replicas.overlapping(span))) {
+        Replica replica = table.get(record.getRange().getId());
+        for (Replica other : List.copyOf(table.overlapping(span))) {
             if (other.id() != record.getRange().getId()) {
                 services.counters().count(SNAPSHOTS_OVER_MERGE);
-                replicas.destroy(other);
+                lifecycle.destroy(other);
             }
         }
-        RangeState state = replicas.states.create(span, record.getMeta());
-        replicas.erase(span);
+        RangeState state = states.create(span, record.getMeta());
+        lifecycle.erase(span);
         if (replica == null) {
-            replicas.residency.loadIfRoom(replicas.create(record, state, false));
+            residency.loadIfRoom(lifecycle.create(record, state, false));
         } else {
-            replicas.erase(replica.span());
+            lifecycle.erase(replica.span());
             replica.restore(record, state);
-            replicas.activateOnceSaved(replica, () -> {});
+            lifecycle.activateOnceSaved(replica, () -> {});
         }
-        replicas.persistence.changes().addAll(rows);
+        persistence.changes().addAll(rows);
         services.counters().count(SNAPSHOTS_INSTALLED);
-        replicas.persistence.checkpointSoon(saved);
+        persistence.checkpointSoon(saved);
     }
 }

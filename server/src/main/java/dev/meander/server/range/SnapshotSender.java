@@ -28,7 +28,9 @@ final class SnapshotSender {
     private record Target(Replica replica, long member) {}
 
     private final Services services;
-    private final Replicas replicas;
+    private final Persistence persistence;
+    private final Residency residency;
+
     /** Queued, in transfer, or resting after one. */
     private final Set<Target> busy = new HashSet<>();
 
@@ -37,9 +39,10 @@ final class SnapshotSender {
     private long transferBytes;
     private long nextChunkNanos;
 
-    SnapshotSender(Replicas replicas) {
-        this.replicas = replicas;
-        this.services = replicas.services;
+    SnapshotSender(Services services, Persistence persistence, Residency residency) {
+        this.services = services;
+        this.persistence = persistence;
+        this.residency = residency;
     }
 
     void send(Replica replica, long member) {
@@ -84,7 +87,7 @@ final class SnapshotSender {
          */
         void offer() {
             long needed = Residency.estimate(replica.state().meta());
-            if (!replicas.residency.reserve(needed)) {
+            if (!residency.reserve(needed)) {
                 end();
                 return;
             }
@@ -119,7 +122,7 @@ final class SnapshotSender {
                     header().setMeta(meta.toBuilder().clearPending()).build();
             replica.logKeeper.pin(target.member, replica.applied());
             int chunkBytes = (int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES);
-            replicas.persistence.read(
+            persistence.read(
                     replica,
                     new SnapshotRows(chunkBytes, meta.getPendingList()),
                     rows -> sendNext(record, rows),
@@ -172,7 +175,7 @@ final class SnapshotSender {
 
         void end() {
             transfers--;
-            replicas.residency.release(reservedBytes);
+            residency.release(reservedBytes);
             transferBytes -= bytes;
             services.loop().schedule(RETRY_NANOS, () -> busy.remove(target));
             services.loop().execute(SnapshotSender.this::startTransfers);

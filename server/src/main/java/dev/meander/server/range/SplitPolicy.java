@@ -11,6 +11,7 @@ import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Rate;
+import dev.meander.server.base.Services;
 import dev.meander.wire.RangeLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
  * rising.
  */
 final class SplitPolicy {
+    /** A crowd's ground makes this many times as much work, for its size, as the server's other ground. */
+    static final double CROWD_DENSITY = 4;
+
     private static final int SAMPLE = 512;
     private static final int MAX_WAYS = 8;
     private static final int MAX_HOT_WAYS = 16;
@@ -48,7 +52,30 @@ final class SplitPolicy {
     /** Each cut may shift by one of this many steps per part, to fall on a rounder cell border. */
     private static final int STEPS_PER_PART = 10;
 
-    private final Replica replica;
+    /** The range that is led here, and the load round it. */
+    interface Range {
+        Span span();
+
+        RangeState state();
+
+        /** Whether its rows are in memory; if not, they will be soon. */
+        boolean use(long nowNanos);
+
+        /** The limits that hold for it now. */
+        Policy policy();
+
+        /** Whether it has far more than its share of this server's work. */
+        boolean isCrowded();
+
+        boolean isImporting();
+
+        /** Of ground ranges. */
+        Stream<SplitPolicy> othersLedHere();
+    }
+
+    private final Range range;
+    private final Services services;
+    private final RangeKind kind;
     private final Rate writes;
     private final Rate ownReads;
     private final Rate repeatedReads;
@@ -71,14 +98,16 @@ final class SplitPolicy {
 
     private double heat;
 
-    SplitPolicy(Replica replica) {
-        this.replica = replica;
-        this.coolNanos = replica.services().loop().nanos();
+    SplitPolicy(Range range, Services services) {
+        this.services = services;
+        this.kind = RangeKind.of(range.span().start());
+        this.range = range;
+        this.coolNanos = services.loop().nanos();
         this.writes = new Rate(coolNanos);
         this.ownReads = new Rate(coolNanos);
         this.repeatedReads = new Rate(coolNanos);
         this.measuringNanos = coolNanos;
-        this.span = replica.span();
+        this.span = range.span();
     }
 
     void recordWrite(Key key) {
@@ -98,8 +127,8 @@ final class SplitPolicy {
     }
 
     private double fullness() {
-        RangeState state = replica.state();
-        return policy().fullness(replica.kind(), (double) state.items(), (double) state.bytes());
+        RangeState state = range.state();
+        return range.policy().fullness(kind, (double) state.items(), (double) state.bytes());
     }
 
     void describe(RangeLoad.Builder load, double readMicros) {
@@ -108,15 +137,15 @@ final class SplitPolicy {
                 .setRepeatedMicros((float) repeated(readMicros))
                 .setCrowded(isCrowded())
                 .setHeat((float) forecast)
-                .setUnmeasured(!isMeasured(replica.services().loop().nanos()));
+                .setUnmeasured(!isMeasured(services.loop().nanos()));
     }
 
     void tick(long nowNanos, double readMicros) {
         writes.update(nowNanos);
         ownReads.update(nowNanos);
         repeatedReads.update(nowNanos);
-        if (!span.equals(replica.span())) {
-            span = replica.span();
+        if (!span.equals(range.span())) {
+            span = range.span();
             writes.restart(nowNanos);
             measuringNanos = nowNanos;
         }
@@ -129,10 +158,10 @@ final class SplitPolicy {
         }
         countAtTick = writeCount;
         earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
-        heat = policy().heat(now.writes(), now.readMicros());
-        double rise = isCrowded() ? Math.max(0, heat - policy().heat(earlier.writes(), earlier.readMicros())) : 0;
+        heat = range.policy().heat(now.writes(), now.readMicros());
+        double rise = isCrowded() ? Math.max(0, heat - range.policy().heat(earlier.writes(), earlier.readMicros())) : 0;
         boolean wasCool = forecast <= 1;
-        forecast = measured && replica.kind() == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
+        forecast = measured && kind == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
         // The tick before may be long ago, as an idle range skips them.
         if (forecast <= 1 || wasCool) {
             coolNanos = nowNanos;
@@ -145,18 +174,18 @@ final class SplitPolicy {
     }
 
     private boolean isCrowded() {
-        return replica.kind() == RangeKind.GROUND && replica.replicas().strain.isCrowded(replica);
+        return kind == RangeKind.GROUND && range.isCrowded();
     }
 
     private boolean isMeasured(long nowNanos) {
-        return span.equals(replica.span()) && nowNanos - measuringNanos >= MEASURE_NANOS;
+        return span.equals(range.span()) && nowNanos - measuringNanos >= MEASURE_NANOS;
     }
 
     /** Where to split now; usually nowhere. */
     List<Key> choose(long nowNanos, double readMicros) {
         double size = fullness();
-        if (size > 1 && replica.state().items() > 1 && replica.use(nowNanos)) {
-            replica.services().counters().count(SPLITS_BY_SIZE);
+        if (size > 1 && range.state().items() > 1 && range.use(nowNanos)) {
+            services.counters().count(SPLITS_BY_SIZE);
             return cutItems(ways(size, MAX_WAYS));
         }
         long hotNanos = nowNanos - coolNanos;
@@ -168,10 +197,7 @@ final class SplitPolicy {
 
     /** Whether much of the other ground that is led here is loaded too, and not far less densely. Of a few, all must be. */
     private boolean isOneOfMany() {
-        List<SplitPolicy> others = replica.replicas().overlapping(Span.GROUND).stream()
-                .filter(other -> other.id() != replica.id())
-                .flatMap(other -> other.leadership().stream())
-                .map(leader -> leader.splitPolicy)
+        List<SplitPolicy> others = range.othersLedHere()
                 .filter(other -> other.fullness() > PIECE_FULLNESS)
                 .toList();
         long warm = others.stream().filter(other -> other.heat > Policy.WARM).count();
@@ -179,24 +205,25 @@ final class SplitPolicy {
         double otherFullness =
                 others.stream().mapToDouble(SplitPolicy::fullness).sum();
         return warm >= Math.max(Math.min(MANY, others.size()), others.size() / 2)
-                && heat * otherFullness < Strain.CROWD_DENSITY * otherHeat * fullness();
+                && heat * otherFullness < CROWD_DENSITY * otherHeat * fullness();
     }
 
     private boolean isStillLoaded(long nowNanos, double readMicros) {
         return nowNanos - writtenNanos < STILL_NANOS
-                || policy().heat(0, readMicros - repeated(readMicros)) >= policy().heat(loadWrites(), 0);
+                || range.policy().heat(0, readMicros - repeated(readMicros))
+                        >= range.policy().heat(loadWrites(), 0);
     }
 
     /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */
     List<Key> byLoad(int wanted, long nowNanos, double readMicros) {
-        long items = replica.state().items();
-        if (replica.kind() != RangeKind.GROUND || items < 2 * MIN_ITEMS_PER_HOT_PART || !replica.use(nowNanos)) {
+        long items = range.state().items();
+        if (kind != RangeKind.GROUND || items < 2 * MIN_ITEMS_PER_HOT_PART || !range.use(nowNanos)) {
             return List.of();
         }
         coolNanos = nowNanos;
         int ways = Math.clamp(Math.min(wanted, items / MIN_ITEMS_PER_HOT_PART), 2, MAX_HOT_WAYS);
-        double writeHeat = policy().heat(loadWrites(), 0);
-        double readHeat = policy().heat(0, readMicros - repeated(readMicros));
+        double writeHeat = range.policy().heat(loadWrites(), 0);
+        double readHeat = range.policy().heat(0, readMicros - repeated(readMicros));
         List<Key> keys = new ArrayList<>();
         addInside(Arrays.stream(written).filter(Objects::nonNull), writeHeat / Math.max(writeHeat, readHeat), keys);
         addInside(
@@ -207,17 +234,13 @@ final class SplitPolicy {
         // With no sample to go by, as when other replicas get all the searches, load is taken to follow the items.
         List<Key> cuts = searchCount == 0 && readHeat > writeHeat ? cutItems(ways) : cuts(keys, ways);
         if (cuts.stream().anyMatch(span.start()::isBefore)) {
-            replica.services().counters().count(SPLITS_BY_LOAD);
+            services.counters().count(SPLITS_BY_LOAD);
         }
         return cuts;
     }
 
-    private Policy policy() {
-        return replica.replicas().strain.policyFor(replica);
-    }
-
     private double loadWrites() {
-        return replica.replicas().importing() ? 0 : writes.perSecond();
+        return range.isImporting() ? 0 : writes.perSecond();
     }
 
     private void addInside(Stream<Key> sample, double share, List<Key> keys) {
@@ -229,9 +252,9 @@ final class SplitPolicy {
     }
 
     private List<Key> cutItems(int ways) {
-        return replica.kind() == RangeKind.GROUND
-                ? cuts(replica.state().quantiles(ways * STEPS_PER_PART), ways)
-                : replica.state().quantiles(ways);
+        return kind == RangeKind.GROUND
+                ? cuts(range.state().quantiles(ways * STEPS_PER_PART), ways)
+                : range.state().quantiles(ways);
     }
 
     private static List<Key> cuts(List<Key> sorted, int ways) {

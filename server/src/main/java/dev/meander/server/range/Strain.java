@@ -1,11 +1,15 @@
 package dev.meander.server.range;
 
+import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
+import dev.meander.server.transport.Peers;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 
 /**
  * How near this server is to saturation, and from that how much work it can do. The limits of load in the settings
@@ -25,8 +29,6 @@ public final class Strain {
     private static final double RISE_PER_PERIOD = 0.03;
     private static final double LATE_PER_TICK = 0.1;
 
-    /** A crowd's ground makes this many times as much work, for its size, as the server's other ground. */
-    static final double CROWD_DENSITY = 4;
     /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
     private static final long CHOKED_NANOS = 150_000_000;
 
@@ -34,8 +36,11 @@ public final class Strain {
     private static final double SHARE_KEPT_PER_TICK = 0.85;
     private static final double SHARE_REGAINED_PER_TICK = 0.03;
 
-    private final Replicas replicas;
     private final Services services;
+    private final ReplicaTable table;
+    private final Peers peers;
+    private final BooleanSupplier importing;
+
     private final DoubleSupplier meter;
     private final Policy configured;
     private Policy policy;
@@ -50,9 +55,12 @@ public final class Strain {
     private double groundItems;
     private double crowdShare = 1;
 
-    Strain(Replicas replicas) {
-        this.replicas = replicas;
-        this.services = replicas.services;
+    Strain(Services services, ReplicaTable table, Peers peers, BooleanSupplier importing) {
+        this.services = services;
+        this.table = table;
+        this.peers = peers;
+        this.importing = importing;
+
         this.meter = services.loop().busyMeter();
         this.configured = services.settings().placement();
         this.policy = configured;
@@ -75,7 +83,8 @@ public final class Strain {
         double work = work(replica);
         double items = (double) replica.state().items();
         // A few idle items are no measure for the rest.
-        return groundItems > 2 * items && work * (groundItems - items) > CROWD_DENSITY * (groundWork - work) * items;
+        return groundItems > 2 * items
+                && work * (groundItems - items) > SplitPolicy.CROWD_DENSITY * (groundWork - work) * items;
     }
 
     /**
@@ -87,15 +96,57 @@ public final class Strain {
     }
 
     /** Ground with no crowd on it keeps the configured limits: smaller pieces of it would be no easier to place. */
-    Policy policyFor(Replica replica) {
+    private Policy policyFor(Replica replica) {
         return speed < 1 && isCrowded(replica) ? policy : configured;
+    }
+
+    SplitPolicy.Range viewOf(Replica replica) {
+        return new SplitPolicy.Range() {
+            @Override
+            public Span span() {
+                return replica.span();
+            }
+
+            @Override
+            public RangeState state() {
+                return replica.state();
+            }
+
+            @Override
+            public boolean use(long nowNanos) {
+                return replica.use(nowNanos);
+            }
+
+            @Override
+            public Policy policy() {
+                return policyFor(replica);
+            }
+
+            @Override
+            public boolean isCrowded() {
+                return Strain.this.isCrowded(replica);
+            }
+
+            @Override
+            public boolean isImporting() {
+                return importing.getAsBoolean();
+            }
+
+            @Override
+            public Stream<SplitPolicy> othersLedHere() {
+                return table.overlapping(Span.GROUND).stream()
+                        .filter(other -> other.id() != replica.id())
+                        .flatMap(other -> other.leadership().stream())
+                        .map(leader -> leader.splitPolicy);
+            }
+        };
     }
 
     void tick(long nowNanos) {
         boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
         lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
         tickNanos = nowNanos;
-        crowdShare = busy > LEAST_BUSY && replicas.peers.roundTripNanos() > CHOKED_NANOS
+        crowdShare = busy > LEAST_BUSY && peers.roundTripNanos() > CHOKED_NANOS
                 ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
                 : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
@@ -109,7 +160,7 @@ public final class Strain {
         double work = 0;
         groundWork = 0;
         groundItems = 0;
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : table.all()) {
             double own = work(replica);
             work += own;
             if (replica.kind() == RangeKind.GROUND) {

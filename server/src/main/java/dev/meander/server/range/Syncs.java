@@ -2,6 +2,7 @@ package dev.meander.server.range;
 
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Cadence;
+import dev.meander.server.base.Median;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

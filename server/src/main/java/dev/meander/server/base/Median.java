@@ -1,17 +1,17 @@
-package dev.meander.server.range;
+package dev.meander.server.base;
 
 /** Follows the median of some durations, a small step at a time, so that one slow peer or sync does not move it. */
-final class Median {
+public final class Median {
     private static final double STEP = 1.05;
     private static final double LEAST_NANOS = 10_000;
 
     private double nanos = 20 * LEAST_NANOS;
 
-    void add(long sampleNanos) {
+    public void add(long sampleNanos) {
         nanos = sampleNanos > nanos ? nanos * STEP : Math.max(LEAST_NANOS, nanos / STEP);
     }
 
-    long nanos() {
+    public long nanos() {
         return (long) nanos;
     }
 }

@@ -1,11 +1,13 @@
-package dev.meander.server.range;
+package dev.meander.server.transport;
 
 import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
 import dev.meander.protocol.Ids;
 import dev.meander.server.base.Cadence;
+import dev.meander.server.base.Median;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.Urgency;
+import dev.meander.server.lease.Quiescence;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
@@ -14,31 +16,74 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Gathers what all ranges have to say to each other server into one message, and sends it when it is due. */
-final class Peers {
+public final class Peers {
     private static final int MAX_BATCH_BYTES = 2 << 20;
     /** The two clocks differ in rate, so an echo that was held for longer would blur the round trip. */
     private static final long MAX_HELD_NANOS = 50_000_000;
 
     private static final long RECONNECT_NANOS = 3_000_000_000L;
 
-    private final Replicas replicas;
+    /** What it needs of its own server. */
+    public interface Host {
+        /** Has {@link #flush} called soon. */
+        void flushSoon();
+
+        boolean hasRoom();
+
+        /** Whether the log has stopped syncing. */
+        boolean isDiskStuck();
+
+        /** Adds what else the server says of itself to a batch that is leaving. */
+        void sign(PeerBatch.Builder batch);
+    }
+
+    private final Host host;
     private final Services services;
     private final Cadence cadence;
     private final Map<Long, Peer> peers = new HashMap<>();
     private final List<Peer> waiting = new ArrayList<>();
     private final Median roundTrip = new Median();
     private boolean stopping;
+    private long ticks;
 
-    Peers(Replicas replicas) {
-        this.replicas = replicas;
-        this.services = replicas.services;
-        this.cadence = replicas.cadence;
+    public Peers(Services services, Cadence cadence, Host host) {
+        this.services = services;
+        this.cadence = cadence;
+        this.host = host;
+    }
+
+    /** The server's ticks so far. Silence is counted in these. */
+    public long ticks() {
+        return ticks;
+    }
+
+    public void countTick() {
+        ticks++;
+    }
+
+    public Quiescence.Peer view(long node) {
+        return get(node);
+    }
+
+    /** For people. */
+    public String lastHeard(long node) {
+        long heardNanos = get(node).heardNanos;
+        return heardNanos == Peer.NEVER ? "never" : (services.loop().nanos() - heardNanos) / 1_000_000 + " ms ago";
+    }
+
+    /** {@code echoNanos} is the moment that the batch echoes, or 0 if it echoes an earlier start of this server. */
+    public void heard(PeerBatch batch, long echoNanos, long nowNanos) {
+        if (echoNanos != 0 && batch.getHeldNanos() < MAX_HELD_NANOS) {
+            roundTrip.add(nowNanos - echoNanos - batch.getHeldNanos());
+        }
+        get(batch.getFrom()).heard(batch, echoNanos, nowNanos, ticks);
     }
 
     /** The node may be this one. */
-    Peer get(long node) {
+    private Peer get(long node) {
         Peer peer = peers.get(node);
         if (peer == null) {
             peer = new Peer(node, cadence, services.loop().random());
@@ -48,11 +93,11 @@ final class Peers {
     }
 
     /** The batch that will go to this node with the next round. */
-    PeerBatch.Builder to(long node) {
+    public PeerBatch.Builder to(long node) {
         return to(node, Urgency.ROUND);
     }
 
-    PeerBatch.Builder to(long node, Urgency urgency) {
+    public PeerBatch.Builder to(long node, Urgency urgency) {
         return batch(get(node), urgency);
     }
 
@@ -64,89 +109,75 @@ final class Peers {
         if (urgency == Urgency.ROUND && !peer.waiting) {
             peer.waiting = true;
             waiting.add(peer);
-            replicas.flushSoon();
+            host.flushSoon();
         }
         return peer.batch;
     }
 
-    void send(RaftMessage message, Urgency urgency) {
+    public void send(RaftMessage message, Urgency urgency) {
         Peer peer = get(Ids.nodeOf(message.getTo()));
         batch(peer, urgency).addRaft(message);
-        peer.share(replicas.ticks());
+        peer.share(ticks);
         peer.batchBytes += message.getSerializedSize();
         if (peer.batchBytes > MAX_BATCH_BYTES) {
             transmit(peer);
         }
     }
 
-    /** Whether the batch may be acted on. */
-    boolean admit(PeerBatch batch) {
-        long now = services.loop().nanos();
-        if (batch.getTo() != services.node() || !replicas.rollback.admit(batch, now)) {
-            return false;
-        }
-        long echoNanos = batch.getEchoBoot() == replicas.rollback.boot() ? batch.getEchoNanos() : 0;
-        if (echoNanos != 0 && batch.getHeldNanos() < MAX_HELD_NANOS) {
-            roundTrip.add(now - echoNanos - batch.getHeldNanos());
-        }
-        get(batch.getFrom()).heard(batch, echoNanos, now, replicas.ticks());
-        return true;
-    }
-
     /** From this loop to a usual peer's and back. */
-    long roundTripNanos() {
+    public long roundTripNanos() {
         return roundTrip.nanos();
     }
 
-    boolean isFull(long node) {
+    public boolean isFull(long node) {
         Peer peer = peers.get(node);
         return peer != null && peer.full;
     }
 
-    boolean isOverdue(long node) {
+    public boolean isOverdue(long node) {
         Peer peer = peers.get(node);
-        return peer != null && peer.isOverdue(replicas.ticks());
+        return peer != null && peer.isOverdue(ticks);
     }
 
-    boolean isStopping(long node) {
+    public boolean isStopping(long node) {
         Peer peer = peers.get(node);
         return node == services.node() ? stopping : peer != null && peer.stopping;
     }
 
-    void beginStopping() {
+    public void beginStopping() {
         stopping = true;
     }
 
     /** Whether this server should give up the ranges that it leads. */
-    boolean shouldHandOver() {
-        return stopping || !replicas.persistence.hasRoom() || replicas.syncs.isStuck();
+    public boolean shouldHandOver() {
+        return stopping || !host.hasRoom() || host.isDiskStuck();
     }
 
     /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
-    boolean canLead(long node) {
+    public boolean canLead(long node) {
         Peer peer = peers.get(node);
-        long tick = replicas.ticks();
+        long tick = ticks;
         return node == services.node()
                 || (peer != null
                         && !peer.full
                         && !peer.stopping
-                        && !(peer.diskSlow && replicas.syncs.isStuck())
+                        && !(peer.diskSlow && host.isDiskStuck())
                         && tick - peer.heardTick < cadence.election() + peer.lateTicks(tick));
     }
 
     /** False if there was nothing to deliver. */
-    boolean deliverToSelf(Inbox inbox) {
+    public boolean deliverToSelf(Consumer<PeerBatch> inbox) {
         Peer self = peers.get(services.node());
         PeerBatch.Builder batch = self == null ? null : self.batch;
         if (self == null || batch == null) {
             return false;
         }
         self.batch = null;
-        inbox.deliver(batch.setFrom(self.node).build());
+        inbox.accept(batch.setFrom(self.node).build());
         return true;
     }
 
-    void flush() {
+    public void flush() {
         for (Peer peer : waiting) {
             peer.waiting = false;
             transmit(peer);
@@ -155,8 +186,8 @@ final class Peers {
     }
 
     /** Sends what is due, and a sign of life where nothing else has gone. Returns whether idle replicas may rest. */
-    boolean tick(long nowNanos) {
-        long tick = replicas.ticks();
+    public boolean tick(long nowNanos) {
+        long tick = ticks;
         long tickNanos = cadence.tickNanos();
         long beatNanos = cadence.beat() * tickNanos - tickNanos / 2;
         boolean calm = !shouldHandOver();
@@ -194,11 +225,10 @@ final class Peers {
         if (batch != null && address != null) {
             batch.setFrom(services.node())
                     .setTo(peer.node)
-                    .setDiskFull(!replicas.persistence.hasRoom())
-                    .setDiskSlow(replicas.syncs.isSlow())
-                    .setStopping(stopping || replicas.rollback.isStuck());
+                    .setDiskFull(!host.hasRoom())
+                    .setStopping(stopping);
             peer.sign(batch, services.loop().nanos());
-            replicas.rollback.sign(batch);
+            host.sign(batch);
             services.counters().count(PEER_BATCHES);
             services.calls()
                     .send(

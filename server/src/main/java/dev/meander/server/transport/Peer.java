@@ -1,4 +1,4 @@
-package dev.meander.server.range;
+package dev.meander.server.transport;
 
 import dev.meander.server.base.Cadence;
 import dev.meander.server.lease.Epochs;

@@ -1,0 +1,140 @@
+package dev.meander.server.range;
+
+import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Span;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.reconfig.RangeMerge;
+import dev.meander.server.rollback.RollbackDetector;
+import dev.meander.wire.RaftState;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.Server;
+import java.util.function.Consumer;
+
+/** Makes, activates and removes one server's replicas. A replica takes part in Raft only once a checkpoint holds it. */
+final class Lifecycle {
+    private final Services services;
+    private final ReplicaHost.Parts parts;
+    private final ReplicaTable table;
+    private final Persistence persistence;
+    private final Residency residency;
+    private final RollbackDetector rollback;
+    private final Consumer<Replica> onActive;
+
+    Lifecycle(
+            ReplicaHost.Parts parts,
+            ReplicaTable table,
+            Persistence persistence,
+            Residency residency,
+            RollbackDetector rollback,
+            Consumer<Replica> onActive) {
+        this.parts = parts;
+        this.table = table;
+        this.persistence = persistence;
+        this.residency = residency;
+        this.rollback = rollback;
+        this.onActive = onActive;
+        this.services = parts.services();
+    }
+
+    Replica add(ReplicaRecord record, RangeState state, Standing standing) {
+        Replica replica = new Replica(parts, record, state, standing);
+        table.add(replica);
+        parts.host().stir(replica);
+        services.map().learn(replica.hint());
+        return replica;
+    }
+
+    /** The first state of a new range. Its log starts above zero, so a later member can only begin from a snapshot. */
+    static ReplicaRecord newborn(RangeDescriptor range, long self) {
+        return ReplicaRecord.newBuilder()
+                .setRange(range)
+                .setReplica(self)
+                .setRaft(RaftState.newBuilder().setTerm(1).setBaseIndex(1).setBaseTerm(1))
+                .build();
+    }
+
+    Replica create(ReplicaRecord record, RangeState state, boolean campaign) {
+        Replica replica = add(record, state, Standing.UNSAVED);
+        activateOnceSaved(replica, () -> {
+            if (campaign) {
+                replica.raft().campaign();
+            }
+        });
+        return replica;
+    }
+
+    void activateOnceSaved(Replica replica, Runnable then) {
+        replica.standing = Standing.UNSAVED;
+        persistence.changed(replica);
+        persistence.checkpointSoon(() -> {
+            if (replica.standing == Standing.UNSAVED) {
+                activate(replica);
+                then.run();
+            }
+        });
+    }
+
+    void activate(Replica replica) {
+        replica.standing = Standing.ACTIVE;
+        replica.wake();
+        onActive.accept(replica);
+    }
+
+    /** Removes the replica if the map proves that it has left its range, or its range has been absorbed. */
+    void removeIfGarbage(Replica replica) {
+        if (rollback.confirmed()
+                && replica.standing != Standing.REMOVED
+                && table.isSuperseded(replica.descriptor(), replica.self())) {
+            RangeDescriptor successor =
+                    requireNonNull(services.map().route(replica.span().start())).range();
+            if (isGivenUp() || (successor.getRevived() && successor.getId() != replica.id())) {
+                // It may be the best copy of some keys, or hold writes that only its folder will keep.
+                replica.seal();
+                return;
+            }
+            Replica left = table.get(replica.descriptor().getFrozenInto());
+            // A left neighbour that has yet to apply the merge needs these rows.
+            if ((left == null || !RangeMerge.mayYetAbsorb(left.descriptor(), replica.descriptor()))
+                    && mayDiscard(replica)) {
+                destroy(replica);
+            }
+        }
+    }
+
+    boolean mayDiscard(Replica replica) {
+        return rollback.mayDiscard(
+                replica.descriptor().getMembers(),
+                services.node(),
+                services.loop().nanos());
+    }
+
+    private boolean isGivenUp() {
+        Server self = services.map().server(services.node());
+        return self != null && self.getState() == Server.State.GONE;
+    }
+
+    void destroy(Replica replica) {
+        services.counters().count(REPLICAS_REMOVED);
+        retire(replica);
+        erase(replica.span());
+    }
+
+    /** Removes the replica but not its rows. */
+    void retire(Replica replica) {
+        replica.standing = Standing.REMOVED;
+        table.remove(replica);
+        residency.cancel(replica);
+        persistence.removed(replica);
+        replica.resign();
+    }
+
+    /** Deletes the span's rows with the next checkpoint. */
+    void erase(Span span) {
+        persistence.changes().deleteRows(span);
+        parts.quarantine().erased(span);
+    }
+}
