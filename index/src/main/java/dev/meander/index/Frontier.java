@@ -4,12 +4,14 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
 import dev.meander.geo.Geo;
 import dev.meander.protocol.Packs;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 
 /**
  * The children and rows of the nodes that a nearest search has opened, by a lower bound on their distance. It hands
- * them on as piles, whose distance is exact.
+ * them on as piles, whose distance is exact, but for rows that are sure to be in the answer, which it adds to that.
  */
 final class Frontier {
     private static final int LOOKAHEAD = 64;
@@ -23,6 +25,12 @@ final class Frontier {
     /** Takes off more than the arithmetic in floats can have added. */
     private static final float ROUND_DOWN = 1 - 1e-6f;
 
+    /** Up to this many degrees off, the series and the chord each make a row's bound short by under 3 parts in 100,000. */
+    private static final double NEAR_DEGREES = 1;
+
+    private static final double NEAR_STRETCH = 1 + 1e-4;
+    private static final double NEAR_SLACK_METERS = 1e-3;
+
     /** Entries {@code from} to {@code to} of the node are in the source's span; entry 0 is at {@code place}. */
     private static final class Opened {
         final Source source;
@@ -35,6 +43,12 @@ final class Frontier {
 
         /** In a block, those that count. */
         long rows;
+
+        /** In a block, no row is farther than its bound times this, plus {@link #NEAR_SLACK_METERS}. */
+        double stretch;
+
+        /** Rows that are about to be added to the answer. */
+        long sure;
 
         Opened(Source source, Node node, boolean straddles, int place) {
             this.source = source;
@@ -51,15 +65,19 @@ final class Frontier {
     private final double cosLat;
     private final Tournament bounds;
     private final Queue<Pile> piles;
+    private final DistinctHits answer;
     private Opened[] openedByGroup = new Opened[64];
 
     // Rows that have left the tournament, in order, so that their memory could be fetched all at once.
     private final int[] duePlaces;
     private final float[] dueBounds;
+    private final long[] dueRows;
+    private final List<Opened> sureBlocks = new ArrayList<>();
     private int dueAt;
     private int dueEnd;
 
-    Frontier(Circle circle, Selection selection, int limit, Tournament bounds, Queue<Pile> piles) {
+    Frontier(Circle circle, Selection selection, int limit, Tournament bounds, Queue<Pile> piles, DistinctHits answer) {
+        this.answer = answer;
         this.circle = circle;
         this.selection = selection;
         this.cosLat = Degrees.cos(circle.lat());
@@ -67,6 +85,7 @@ final class Frontier {
         this.piles = piles;
         duePlaces = new int[Math.min(limit, LOOKAHEAD)];
         dueBounds = new float[duePlaces.length];
+        dueRows = new long[duePlaces.length];
         bounds.clear();
     }
 
@@ -82,12 +101,15 @@ final class Frontier {
     /**
      * Does one step towards handing on the nearest entry.
      *
-     * @param wanted about how many more rows the search needs
-     * @param reach how far to look ahead for them
+     * @param wanted how many more rows the search needs
+     * @param reach how far to look ahead for them; no row outside this frontier is nearer
      */
     void expand(int wanted, double reach) {
         if (dueAt == dueEnd) {
             lookAhead(Math.min(wanted, duePlaces.length), reach);
+            if (!answer.expectsRepeats()) {
+                takeSure(wanted, piles.isEmpty() ? reach : Math.min(reach, piles.element().distance));
+            }
             return;
         }
         int place = duePlaces[dueAt++];
@@ -96,6 +118,35 @@ final class Frontier {
         Block block = (Block) opened.node;
         double distance = circle.distanceMeters(block.lat(row), block.lon(row));
         addPile(opened.source, block, pile(opened, block, row), false, distance);
+    }
+
+    /** Adds to the answer the due rows that are sure to come before the last one wanted, without measuring them. */
+    private void takeSure(int wanted, double reach) {
+        int before = 0;
+        for (int rows = 0; before < dueEnd && (rows += Long.bitCount(dueRows[before])) < wanted; ) {
+            before++;
+        }
+        double others = Math.min(reach, before < dueEnd ? dueBounds[before] : bounds.leastBound());
+        dueAt = before;
+        for (int i = before - 1; i >= 0; i--) {
+            Opened opened = openedAt(duePlaces[i]);
+            if (dueBounds[i] > selection.afterMeters && dueBounds[i] * opened.stretch + NEAR_SLACK_METERS < others) {
+                if (opened.sure == 0) {
+                    sureBlocks.add(opened);
+                }
+                opened.sure |= dueRows[i];
+            } else {
+                dueAt--;
+                duePlaces[dueAt] = duePlaces[i];
+                dueBounds[dueAt] = dueBounds[i];
+            }
+        }
+        for (int i = 0; i < sureBlocks.size(); i++) {
+            Opened opened = sureBlocks.get(i);
+            answer.addAll(opened.source.layer(), (Block) opened.node, opened.sure);
+            opened.sure = 0;
+        }
+        sureBlocks.clear();
     }
 
     /** The rows that count on this row's position, from it on. */
@@ -128,8 +179,9 @@ final class Frontier {
             int entry = place - opened.place;
             if (opened.node instanceof Block block) {
                 duePlaces[dueEnd] = place;
-                dueBounds[dueEnd++] = bound;
-                rows += Long.bitCount(pile(opened, block, entry));
+                dueBounds[dueEnd] = bound;
+                dueRows[dueEnd] = pile(opened, block, entry);
+                rows += Long.bitCount(dueRows[dueEnd++]);
             } else {
                 expandChild(opened, (Branch) opened.node, entry, bound);
             }
@@ -211,7 +263,11 @@ final class Frontier {
         double latReach = Math.max(north - circle.lat(), circle.lat() - south);
         double lonReach = Math.max(Boxes.east(boxes, slot) - circle.lon(), circle.lon() - Boxes.west(boxes, slot));
         double latWeight = weight(latReach);
-        double lonWeight = weight(lonReach) * cosLat * Degrees.cos(Math.max(north, -south));
+        double leastCos = Degrees.cos(Math.max(north, -south));
+        double lonWeight = weight(lonReach) * cosLat * leastCos;
+        opened.stretch = Math.max(latReach, lonReach) < NEAR_DEGREES && leastCos > 0
+                ? NEAR_STRETCH * (1 + Math.toRadians(north - south) / leastCos)
+                : Double.POSITIVE_INFINITY;
         Packs.Field lats = block.lats();
         Packs.Field lons = block.lons();
         int headers = block.headerAt(0);

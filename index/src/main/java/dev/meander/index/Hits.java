@@ -57,15 +57,15 @@ final class Hits {
         rows[size++] = chosen;
     }
 
-    /** Adds one row, to its block's hit if that is recent, and returns the number of the hit. */
-    int addRow(Layer layer, Block block, int row) {
+    /** Adds rows in any order, to their block's hit if that is recent, and returns the number of the hit. */
+    int addRows(Layer layer, Block block, long chosen) {
         for (int i = size - 1; i >= Math.max(0, size - RECENT); i--) {
             if (blocks[i] == block) {
-                choose(i, rows[i] | 1L << row);
+                choose(i, rows[i] | chosen);
                 return i;
             }
         }
-        add(layer, block, 1L << row);
+        add(layer, block, chosen);
         return size - 1;
     }
 

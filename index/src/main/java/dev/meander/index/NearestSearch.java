@@ -10,8 +10,7 @@ import java.util.PriorityQueue;
 
 /**
  * The nearest N names, best first over the trees of all parts at once. A row is taken only when nothing unopened can
- * come before it, so rows come out in their final order, the first copy of a name is its nearest, and the radius
- * plays no part in the cost.
+ * come before it, so the radius plays no part in the cost. Rows are measured exactly and put in order only near the Nth, or if a name may repeat, since its nearest copy must come first.
  */
 final class NearestSearch {
     private static final double FIRST_HORIZON_METERS = 32;
@@ -46,8 +45,8 @@ final class NearestSearch {
         this.selection = selection;
         this.layerNames = layerNames;
         this.limit = limit;
-        this.frontier = new Frontier(circle, selection, limit, scratch, piles);
         this.seen = new DistinctHits(hits, limit);
+        this.frontier = new Frontier(circle, selection, limit, scratch, piles, seen);
         this.answered = answered;
     }
 
@@ -105,6 +104,9 @@ final class NearestSearch {
     }
 
     private void open(Ground.Part part) {
+        if (!answered.isEmpty() || part.index().mayRepeat()) {
+            seen.expectRepeats();
+        }
         answered.add(part.span());
         for (Layer layer : part.index().layers(layerNames)) {
             frontier.add(new Source(layer, part.span()));

@@ -49,6 +49,23 @@ class SearcherTest {
     private final Searcher searcher = new Searcher();
     private int gaveUp;
 
+    /** There, most rows are taken by their bounds alone. */
+    @Test
+    void nearestSearchesEqualBruteForceWhereNoNameRepeats() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            World world = new World(seed);
+            world.churn(world.random.nextInt(1, 8000), 0.1);
+            world.finishMoves();
+            for (int query = 0; query < 40; query++) {
+                checkNearest(world, circle(world));
+                checkNearest(world, new ClippedCircle(circle(world), box(world)));
+                if (query >= 30) {
+                    world.ranges.split(world.someKey());
+                }
+            }
+        }
+    }
+
     @Test
     void everySearchEqualsBruteForce() {
         for (int seed = 0; seed < SEEDS; seed++) {

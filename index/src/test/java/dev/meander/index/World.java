@@ -1,14 +1,18 @@
 package dev.meander.index;
 
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Position;
+import dev.meander.protocol.ItemName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -89,6 +93,21 @@ final class World {
                 put(old.name().layer(), old.name().id(), random.nextBoolean() ? at : nudged, bytes);
             }
         }
+        Set<ItemName> names = new HashSet<>();
+        Set<ItemName> repeated = items.values().stream()
+                .map(Item::name)
+                .filter(name -> !names.add(name))
+                .collect(toSet());
+        items.values().stream()
+                .filter(item -> repeated.contains(item.name()))
+                .forEach(item -> ranges.at(item.key()).setMayRepeat(true));
+    }
+
+    /** Leaves one copy of each name, as when no move is under way. */
+    void finishMoves() {
+        Set<ItemName> names = new HashSet<>();
+        items.values().stream().filter(item -> !names.add(item.name())).toList().forEach(this::remove);
+        ranges.byStart.values().forEach(index -> index.setMayRepeat(false));
     }
 
     void remove(Item item) {
