@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -37,7 +38,7 @@ interface Sync {
         Path unfinished = path.resolveSibling(path.getFileName() + ".tmp");
         write(unfinished, bytes, CREATE, TRUNCATE_EXISTING, WRITE);
         Files.move(unfinished, path, ATOMIC_MOVE);
-        directory(path.getParent());
+        directory(requireNonNull(path.getParent()));
     }
 
     static void directory(Path dir) throws IOException {

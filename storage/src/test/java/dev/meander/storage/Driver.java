@@ -48,6 +48,7 @@ final class Driver implements AutoCloseable {
         return rows;
     }
 
+    @SuppressWarnings("DoNotCallSuggester") // It is the callback of a read that must not fail.
     static void damaged() {
         throw new DamagedDiskException("a read met a bad block");
     }

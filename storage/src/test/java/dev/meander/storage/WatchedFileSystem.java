@@ -135,6 +135,7 @@ final class WatchedFileSystem extends FileSystemProvider {
     }
 
     @Override
+    @SuppressWarnings("StreamResourceLeak") // The caller closes it.
     public DirectoryStream<Path> newDirectoryStream(Path dir, DirectoryStream.Filter<? super Path> filter)
             throws IOException {
         DirectoryStream<Path> entries = Files.newDirectoryStream(unwrap(dir), filter);
