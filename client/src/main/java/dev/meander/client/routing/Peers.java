@@ -109,10 +109,7 @@ public final class Peers {
 
     /** A server turns away a wrong token by closing the link, which waiting will not cure. */
     public static Failure failureOf(Message reply) {
-        Failure failure = reply.getFailure();
-        return isLost(reply) && failure.getMessage().contains(": unauthorized: ")
-                ? failure.toBuilder().setCode(Failure.Code.UNAUTHORIZED).build()
-                : failure;
+        return Wire.failureOf(reply);
     }
 
     /** Pings the server, unless a ping is under way or one was sent just now. */
