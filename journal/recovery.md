@@ -49,6 +49,9 @@ why a home with a bad block is not used at all.
   one. They had been saved long before any snapshot. Searching the other folders for them is `Rescue`. A second such run, with its own placement,
   set 2,777 items back and lost 988. No search can help where all the snapshots of the old range are later than the move, and all those of the
   new one earlier. That is the likely fate of those 988, but it was not checked item by item.
+- *Any older copy is better than none.* In a run of `meander check`, a second recovery took an item from a folder that the first had left,
+  with a value that had been deleted two minutes before. Only the disks of the lost ranges are searched now. The new descriptors name them
+  until they are released, so that an interrupted run searches the same ones.
 - *Telling a given-up server when it next speaks is enough.* Two paused replicas hear from each other a round trip after they wake, and
   from anybody else only after dialling again. In the simulator they renewed their leases. A server that has stood still for as long as a
   survey takes now asks for its own record first.

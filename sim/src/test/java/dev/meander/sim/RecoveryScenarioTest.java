@@ -345,6 +345,21 @@ class RecoveryScenarioTest {
     }
 
     @Test
+    void aFolderFromBeforeTheLossBringsNoDeletedValueBack() {
+        put(0, 10, PARIS);
+        restartAll(machine -> machine.drive.setAside());
+        operator.recover();
+        delete(0, 10);
+        world.runFor(3 * cluster.settings.nanos(Setting.RETENTION_MS));
+        put(0, 10, SYDNEY);
+        replaceDisks(n1, n2);
+        n3.drive.damage(cellOf(SYDNEY));
+
+        assertThat(operator.recover().gone().first()).containsExactlyInAnyOrderElementsOf(names(0, 10));
+        finishWith(Map.of());
+    }
+
+    @Test
     void copiesWithBadBlocksMakeUpForEachOther() {
         put(0, 20, PARIS);
         put(20, 40, SYDNEY);

@@ -4,6 +4,7 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Relayed;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;

@@ -92,9 +92,9 @@ final class LeaderRequests {
             } else if (request.getHold() && !range.getRevived() && replica.kind() != RangeKind.HOME) {
                 reply.accept(Wire.failed(Failure.Code.INVALID, "only homes and revived ranges are held"));
             } else if (request.getHold() || isHeld()) {
+                RangeDescriptor.Builder next = range.toBuilder().setHeldBy(wanted);
                 replicas.redescribe(
-                        replica,
-                        range.toBuilder().setHeldBy(wanted).setRevived(request.getHold() && range.getRevived()));
+                        replica, request.getHold() ? next : next.clearRevived().clearFormerNodes());
                 later();
             }
         }

@@ -76,8 +76,7 @@ public final class RecoveryService {
                     request.getDiscard().getRevivedList().forEach(services.map()::learn);
                     replicas.discardSealed(done);
                 });
-            case SEARCH ->
-                SetAsideSearch.run(request, setAside, this::parse, host.cluster(), page -> answer(page, reply));
+            case SEARCH -> SetAsideSearch.run(request, setAside, this::parse, page -> answer(page, reply));
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
             default -> leaders.handle(request, reply);

@@ -23,6 +23,8 @@ public interface SetAside {
     };
 
     /**
+     * The folders that there are.
+     *
      * @param folders the records and the log of each, by its name
      * @param unreadable the others, each with the reason
      */

@@ -52,7 +52,6 @@ final class SetAsideSearch implements Disk.RowReader {
             RecoveryRequest request,
             SetAside setAside,
             Function<Disk.Recovered, SavedState> parse,
-            long cluster,
             Consumer<RecoveryReply.Builder> done) {
         setAside.list(listing -> {
             NavigableMap<String, Disk.Recovered> folders = new TreeMap<>(listing.folders());
@@ -64,7 +63,7 @@ final class SetAsideSearch implements Disk.RowReader {
             SetAsideSearch search = new SetAsideSearch(request);
             SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
             Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
-            if (saved.node().getCluster() == cluster) {
+            if (request.getSearch().getNodesList().contains(saved.node().getNode())) {
                 saved.replicas().forEach(search::addLog);
                 setAside.read(folder, new Span(search.from, Span.GROUND.end()), search, answer, _ -> answer.run());
             } else {

@@ -27,6 +27,8 @@ public record Findings(
         Items gone) {
 
     /**
+     * The keys that one new range gets.
+     *
      * @param id 0 if nobody remembers the range
      * @param missing the names of its voters that hold no replica of it, or do not answer
      * @param copies best first
@@ -42,7 +44,7 @@ public record Findings(
      */
     public record Remnant(String server, String folder, long items, long lastIndex, boolean damaged) {}
 
-    /** @param first the names of up to {@link #NAMED} of them */
+    /** Some items: how many, and the names of up to {@link #NAMED} of them. */
     public record Items(long count, List<ItemName> first) {
         public static final int NAMED = 10_000;
     }

@@ -1,6 +1,7 @@
 package dev.meander.server.recovery.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.HashMultiset;
@@ -106,11 +107,12 @@ final class Founder {
     private RangeDescriptor describe(Plan.Revival revival, @Nullable Copy source) {
         RangeDescriptor.Builder range =
                 model.toBuilder().setId(Ids.newRange(session.loop.random())).setSpan(Wire.of(revival.span()));
+        RangeDescriptor former = requireNonNullElse(revival.former(), RangeDescriptor.getDefaultInstance());
         if (RangeKind.of(revival.span().start()) != RangeKind.CONTROL) {
-            range.setRevived(true).setHeldBy(session.run);
+            range.setRevived(true).setHeldBy(session.run).addAllFormerNodes(former.getFormerNodesList());
+            Wire.replicas(former.getMembers()).forEach(member -> range.addFormerNodes(Ids.nodeOf(member)));
         }
-        RangeDescriptor former = revival.former();
-        if (former != null && Wire.span(former).start().equals(revival.span().start())) {
+        if (Wire.span(former).start().equals(revival.span().start())) {
             range.setSplits(former.getSplits()).setMerges(former.getMerges()).setMoves(former.getMoves());
         }
         voters(source).forEach(node -> range.getMembersBuilder().addVoters(Ids.replica(node, 1)));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Change;
 import dev.meander.wire.RecoveryRequest;
@@ -18,6 +19,8 @@ import java.util.function.BinaryOperator;
 /**
  * Finds older versions of items in set-aside folders. When ranges go back to different moments, an item that moved in
  * between may have left the one and not yet reached the other, while an older copy of the first still has it.
+ *
+ * <p>Only the disks of the lost ranges count. A folder that was set aside long ago may hold what has been deleted since.
  */
 final class Rescue {
     /** At the longest names, these fill half a message. */
@@ -26,8 +29,14 @@ final class Rescue {
     private final Session session;
     private final Map<ByteString, Change> newest = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
+    private final List<Long> disks;
+
     private Rescue(Session session) {
         this.session = session;
+        this.disks = session.map.routes(Span.ALL).stream()
+                .flatMap(route -> route.range().getFormerNodesList().stream())
+                .distinct()
+                .toList();
     }
 
     /** By name: the step that would put back the newest version that any server has set aside. */
@@ -44,7 +53,10 @@ final class Rescue {
     private CompletableFuture<Void> search(long node, List<ByteString> names, String folder, Key from) {
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setKey(Wire.of(from))
-                .setSearch(RecoveryRequest.Search.newBuilder().setFolder(folder).addAllNames(names));
+                .setSearch(RecoveryRequest.Search.newBuilder()
+                        .setFolder(folder)
+                        .addAllNames(names)
+                        .addAllNodes(disks));
         return session.ask(node, request).thenCompose(page -> {
             for (Change found : page.getFoundList()) {
                 newest.merge(

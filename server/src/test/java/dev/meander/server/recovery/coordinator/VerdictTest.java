@@ -80,7 +80,7 @@ class VerdictTest {
             List<Evidence> evidence = new ArrayList<>();
             for (long cell : List.of(SOUND, SOUND + 1, REVIVED, REVIVED + 1)) {
                 if (random.nextInt(3) > 0) {
-                    long version = 40L * random.nextInt(1, 6) + 4 * evidence.size();
+                    long version = 40L * random.nextInt(1, 6) + 4L * evidence.size();
                     evidence.add(of(List.of(ITEM, ITEM, MOVED, DELETED).get(random.nextInt(4)), cell, version));
                 }
             }
