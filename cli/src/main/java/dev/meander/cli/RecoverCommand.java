@@ -54,8 +54,7 @@ final class RecoverCommand extends ClientCommand {
         CompletableFuture<Findings> crashed = new CompletableFuture<>();
         try (NettyRuntime loop = NettyRuntime.start("recover", cluster.security(), crashed::completeExceptionally)) {
             Recovery recovery = new Recovery(loop, loop, seeds, itemsPerPass, terminal()::say);
-            return CompletableFuture.supplyAsync(() -> recovery.run(acceptLoss), loop)
-                    .thenCompose(run -> run)
+            return recovery.start(acceptLoss)
                     .applyToEither(crashed, findings -> findings)
                     .join();
         } catch (CompletionException e) {

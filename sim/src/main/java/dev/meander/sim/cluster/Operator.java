@@ -34,8 +34,7 @@ public final class Operator {
                     List.copyOf(seeds),
                     world.between(20, 100_000),
                     line -> world.trace(() -> "recovery: " + line));
-            result = CompletableFuture.supplyAsync(() -> recovery.run(acceptLoss), loop)
-                    .thenCompose(run -> run);
+            result = recovery.start(acceptLoss);
         }
 
         public boolean hasEnded() {
@@ -47,7 +46,7 @@ public final class Operator {
             cluster.network.kill(loop, false);
         }
 
-        /** @throws RecoveryException if it could not go on */
+        /** Throws {@link RecoveryException} if it could not go on. */
         public Findings await() {
             cluster.await("the recovery to end", PATIENCE_SECONDS, this::hasEnded);
             interrupt();

@@ -75,9 +75,10 @@ public final class Recovery {
         this.report = new Report(session);
     }
 
-    /** Call once, on the loop. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}. */
-    public CompletableFuture<Findings> run(boolean acceptLoss) {
-        return examine()
+    /** Call once, from any thread. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}. */
+    public CompletableFuture<Findings> start(boolean acceptLoss) {
+        return completedFuture(null)
+                .thenComposeAsync(_ -> examine(), session.loop)
                 .thenCompose(state -> acceptLoss ? repair(state) : audit(state))
                 .thenApply(_ -> report.findings())
                 .whenComplete((_, _) -> session.close());
