@@ -16,6 +16,12 @@ final class ClientLoop {
 
     private static final int WRITES_PER_PASS = 1024;
 
+    /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
+    private static final double BEHIND_NANOS = 500_000;
+
+    /** About a millisecond of work for each of three servers. */
+    private static final double MANY_READS = 96;
+
     final Loop loop;
     final Cluster cluster;
     final Usage usage;
@@ -52,9 +58,12 @@ final class ClientLoop {
         });
     }
 
-    /** For how long the oldest read that this thread has yet to start has waited. */
-    long lagNanos() {
-        return readIntake.waitedNanos();
+    /**
+     * From 1 up, this thread does not keep up with its reads: they wait long to start, or pile up at the servers, where
+     * each connection has one thread too. From any thread.
+     */
+    double strain() {
+        return Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + reads.running()) / MANY_READS);
     }
 
     /** Starts a call other than a write. From any thread, like the methods that follow. */

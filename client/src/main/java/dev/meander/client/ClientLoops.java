@@ -10,9 +10,6 @@ import java.util.function.IntFunction;
  * calls, which are most of their cost. So reads go to the first thread that keeps up, and the others start when needed.
  */
 final class ClientLoops {
-    /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
-    private static final long BEHIND_NANOS = 500_000;
-
     /** A write costs a fraction of a read, and the more of them leave together, the less they cost the servers. */
     private static final int THREADS_PER_WRITER = 8;
 
@@ -41,15 +38,15 @@ final class ClientLoops {
             return loops[0];
         }
         ClientLoop best = loops[0];
-        long leastLag = Long.MAX_VALUE;
+        double least = Double.MAX_VALUE;
         for (ClientLoop loop : loops) {
-            long lag = loop.lagNanos();
-            if (lag < BEHIND_NANOS) {
+            double strain = loop.strain();
+            if (strain < 1) {
                 return loop;
             }
-            if (lag < leastLag) {
+            if (strain < least) {
                 best = loop;
-                leastLag = lag;
+                least = strain;
             }
         }
         return loops.length < most ? number(loops.length) : best;

@@ -78,6 +78,10 @@ final class Intake {
         }
     }
 
+    long size() {
+        return size.get();
+    }
+
     boolean isEmpty() {
         return calls.isEmpty();
     }

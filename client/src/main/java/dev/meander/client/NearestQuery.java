@@ -79,16 +79,23 @@ final class NearestQuery extends Query {
             askWithinReach();
             return;
         }
-        List<Span> near = nearest.area()
-                .withRadius(Math.min(reachMeters, circle.radiusMeters()))
-                .covering();
-        List<Piece> around = ground.divide(near, cluster.map, span -> true, 16).pieces();
-        Peer peer = cluster.replicas.best(route, around, this::isUsable, trace.servers());
+        Peer peer = cluster.replicas.best(route, around(route), this::isUsable, trace.servers());
         if (peer == null) {
             stranded(route);
         } else {
             send(peer, List.of(new Piece(route, List.of(centre))), false, true);
         }
+    }
+
+    /** The ground that the search is likely to need. It cannot favour a server where all of them hold the centre's range. */
+    private List<Piece> around(Route centre) {
+        if (cluster.map.serverCount() <= centre.range().getMembers().getVotersCount()) {
+            return List.of();
+        }
+        List<Span> near = nearest.area()
+                .withRadius(Math.min(reachMeters, search.centre.radiusMeters()))
+                .covering();
+        return ground.divide(near, cluster.map, span -> true, 16).pieces();
     }
 
     /** Asks without spans: a server stops at its own Nth item, however much ground it holds. */

@@ -3,6 +3,7 @@ package dev.meander.client;
 import dev.meander.client.routing.Cluster;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** One call of the user's, other than a write. When it ends, so do all the operations that work for it. */
@@ -10,10 +11,16 @@ final class Scope {
     /** The calls that are in progress on one thread. */
     static final class Group {
         final Set<Scope> active = new LinkedHashSet<>();
+        private final AtomicInteger running = new AtomicInteger();
         private final Usage usage;
 
         Group(Usage usage) {
             this.usage = usage;
+        }
+
+        /** From any thread. */
+        int running() {
+            return running.get();
         }
 
         /** If true, a scope must follow, and gives the place back when it ends. */
@@ -50,6 +57,7 @@ final class Scope {
         this.deadlineNanos = deadlineNanos;
         this.onFailure = onFailure;
         group.active.add(this);
+        group.running.lazySet(group.active.size());
     }
 
     boolean hasEnded() {
@@ -107,6 +115,7 @@ final class Scope {
         if (!ended) {
             ended = true;
             group.active.remove(this);
+            group.running.lazySet(group.active.size());
             group.usage.reads.decrementAndGet();
             releaseTables.run();
             if (countedBytes() > 0) {

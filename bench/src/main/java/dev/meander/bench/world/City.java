@@ -22,6 +22,10 @@ final class City {
     // The weight of all earlier tiles, where one downtown tile weighs 1.
     private static final double[] WEIGHT_BEFORE = new double[SIDE * SIDE + 1];
 
+    // Where to start looking for an item's tile: the tile at each of these equal steps of the whole weight.
+    private static final int STEPS = 1 << 16;
+    private static final int[] TILE_AT_STEP = new int[STEPS + 1];
+
     static {
         for (int tile = 0; tile < SIDE * SIDE; tile++) {
             int row = tile / SIDE;
@@ -29,6 +33,12 @@ final class City {
             double suburb = radii * TILES_PER_RADIUS * 2 < SIDE ? SUBURB_DENSITY : 0;
             WEIGHT_BEFORE[tile + 1] =
                     WEIGHT_BEFORE[tile] + (radii < 1 ? 1 : suburb * StrictMath.exp((1 - radii) / SUBURB_FALL));
+        }
+        for (int step = 0, tile = 0; step <= STEPS; step++) {
+            while (tile < SIDE * SIDE && WEIGHT_BEFORE[tile + 1] / WEIGHT_BEFORE[SIDE * SIDE] * STEPS <= step) {
+                tile++;
+            }
+            TILE_AT_STEP[step] = tile;
         }
     }
 
@@ -92,8 +102,10 @@ final class City {
     }
 
     private int tileOf(long item) {
-        int low = 0;
-        int high = SIDE * SIDE;
+        // Its tile is the last that begins before the next item. A step to spare on each side allows for rounding.
+        int step = (int) ((item + 1 - first) * STEPS / size);
+        int low = TILE_AT_STEP[Math.max(0, step - 1)];
+        int high = Math.min(SIDE * SIDE, TILE_AT_STEP[Math.min(STEPS, step + 2)] + 1);
         while (high - low > 1) {
             int middle = (low + high) >>> 1;
             if (firstOf(middle) <= item) {
