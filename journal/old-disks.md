@@ -81,6 +81,7 @@ tell which. So it drops the batch and answers with the count that it has seen, a
 | Drained and switched off | `GONE` if the leader's map did not name it | The same test as above, which also wants a recent report from every range's leader |
 | Proved outdated | Set aside at once | Waits, serving nothing, until each of its ranges has a leader and a majority without it |
 | A replica that the map shows as removed | Deleted, also on an unconfirmed disk | Deleted only on a confirmed one. Its removal was committed by the new members, so the range was whole without it. |
+| A snapshot of a range that has split | Deleted the rows of the parts split off | A replica that has the split in its log applies it first (below) |
 | Repair | | Unchanged: it is a move, which needs the range's majority and removes the old replica last |
 
 A returning disk was at first written off within two seconds, before it had its name back: once the majority was there again, repair moved its small ranges away. That
@@ -99,4 +100,11 @@ An oracle for "every write that is on some disk" through a loss would have to de
   promises, through `recover`. That is called only where disks are really lost, or it would hide a cluster that fails to heal.
 - After a run, `Disaster` spoils any disks. The cluster is at rest, so an item's last write is a row, and it is owed if any disk still has that row.
 
-They found a recovery that fenced the empty successor of an outdated server without listing it (3 of 600 seeds).
+They found:
+
+- A recovery that fenced the empty successor of an outdated server without listing it (3 of 600 seeds), and one that could not find a leader which had joined since its census (1 of 7,000).
+- A copy from before a server had joined. It kept its id and counted as a new disk, until its old peers exposed it in the middle of a recovery (3 of 7,000). A disk that is in no cluster now gets a new id at each start.
+- **A new range with one copy.** Both followers of a range that had split took snapshots of what was left of it, which delete the rows of the other parts, and then the leader's disk
+  was lost before it had sent those. The seed needed a bad block too, but `PendingSplitScenarioTest` does it with one lost disk. The follower that made the split's majority has the entry and lacks only
+  the news that it is committed. The map has that news, since the parts' ids are random, so it now applies the split first. Keeping the cut-off rows as a remnant for `recover` would also cover a damaged
+  follower and a stale one, but needs a second kind of copy on the disk, and was not built.

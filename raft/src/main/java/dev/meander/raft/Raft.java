@@ -130,6 +130,14 @@ public final class Raft {
         return leading().append(LogEntry.newBuilder().setMembers(members));
     }
 
+    /** For an owner that has proof from outside the group that this very entry is committed. */
+    public void learnCommit(long index) {
+        if (index > lastIndex()) {
+            throw new IllegalArgumentException("entry " + index + " is past the end of the log");
+        }
+        log.commitTo(index);
+    }
+
     /** Drops the entries up to an applied index, except those that no flush has yet handed to the disk. */
     public void compact(long index) {
         log.compact(Math.min(index, Math.min(commit(), ledger.written())));

@@ -99,13 +99,21 @@ final class Lifecycle {
             Replica left = table.get(replica.descriptor().getFrozenInto());
             // A left neighbour that has yet to apply the merge needs these rows.
             if ((left == null || !RangeMerge.mayYetAbsorb(left.descriptor(), replica.descriptor()))
-                    && mayDiscard(replica)) {
+                    && mayDiscard(replica, successor)) {
                 destroy(replica);
             }
         }
     }
 
-    boolean mayDiscard(Replica replica) {
+    /** Whether its rows may go now, to make way for a later state of its range or for none. If not, ask again. */
+    boolean mayDiscard(Replica replica, RangeDescriptor newer) {
+        if (replica.standing == Standing.ACTIVE
+                && !replica.isQuarantined()
+                && PendingSplit.comesFirst(
+                        replica.raft(), replica.applied(), replica.descriptor(), newer, services.map())) {
+            replica.wake();
+            return false;
+        }
         return rollback.mayDiscard(
                 replica.descriptor().getMembers(),
                 services.node(),

@@ -149,8 +149,8 @@ final class SnapshotReceiver {
                         || !needs(existing, record.getRaft().getBaseIndex(), ifAbsent))) {
             return "the replica does not need this copy";
         }
-        if (existing != null && !lifecycle.mayDiscard(existing)) {
-            return "the replica waits for a word from a silent voter";
+        if (existing != null && !lifecycle.mayDiscard(existing, range)) {
+            return "the replica may hold what no other does";
         }
         for (Replica other : table.overlapping(Wire.span(range))) {
             if (other.id() != range.getId() && other.descriptor().getFrozenInto() != range.getId()) {

@@ -37,6 +37,8 @@ final class DiskLosses {
     /** They have set aside what may be the last copy of an entry. */
     private final Set<Machine> keepers = new HashSet<>();
 
+    private final Set<Machine> mending = new HashSet<>();
+
     /** {@code later} runs a repair after a while, or when all faults end. */
     DiskLosses(SimCluster cluster, Consumer<Runnable> later) {
         this.cluster = cluster;
@@ -50,9 +52,17 @@ final class DiskLosses {
         return () -> doomed.remove(machine);
     }
 
-    /** Whether some running server's disk is about to be lost. */
-    boolean anyDoomed() {
-        return cluster.running().stream().anyMatch(doomed::contains);
+    /** Whether some running server's disk is about to be lost, or one has yet to make up for damage. */
+    boolean anyUnsound() {
+        mending.removeIf(machine -> machine.up() && !machine.isDamaged() && holdsAllItsRanges(machine));
+        return !mending.isEmpty() || cluster.running().stream().anyMatch(doomed::contains);
+    }
+
+    /** The copy that mends a range brings none of the ranges that have split off it meanwhile. */
+    private boolean holdsAllItsRanges(Machine machine) {
+        return cluster.ranges(Span.ALL).stream()
+                .filter(range -> cluster.holders(range).contains(machine))
+                .allMatch(range -> machine.node().appliedIndexes().containsKey(range.getId()));
     }
 
     void wipe(Machine victim) {
@@ -74,12 +84,13 @@ final class DiskLosses {
         }
     }
 
-    /** Some of its rows fail their checksums while it runs. Only one disk at a time has such rows. */
+    /** Some of its rows fail their checksums while it runs. Only one disk at a time is damaged. */
     void damage(Machine victim, Span span) {
-        if (cluster.machines.stream().noneMatch(Machine::isDamaged) && mayLose(victim)) {
+        if (!anyUnsound() && mayLose(victim)) {
             count("disk.damaged");
             victim.drive.scrubNanos = world.between(MILLIS, 10 * SECONDS);
             victim.drive.damage(span);
+            mending.add(victim);
         }
     }
 

@@ -144,7 +144,7 @@ public final class Nemesis {
     }
 
     private boolean sound() {
-        return !disks.anyDoomed() && cluster.fullyReplicated();
+        return !disks.anyUnsound() && cluster.fullyReplicated();
     }
 
     private void later(Runnable repair) {
