@@ -14,8 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,10 @@ final class Switchboard implements AutoCloseable {
     private final Set<Line> lines = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Cut cut;
 
+    /** Reading {@code /proc} would hold a carrier of virtual threads, and many new lines at once would stall the load. */
+    private final ExecutorService inspector =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+
     /** Gives the proxy's address. Port 0 takes any. */
     String front(String server, String address, int port) {
         try {
@@ -48,10 +55,16 @@ final class Switchboard implements AutoCloseable {
 
     /** From its return, nothing passes from one party to another if the test holds for them, in that order. */
     void cut(Map<String, Long> pids, BiPredicate<String, String> blocks) {
-        List<Line> existing = List.copyOf(lines);
-        Map<Ports, String> owners = Sockets.of(pids);
-        existing.forEach(line -> line.identify(owners));
+        identifyLines(pids);
         cut = new Cut(pids, blocks);
+    }
+
+    private void identifyLines(Map<String, Long> pids) {
+        List<Line> unknown = lines.stream().filter(line -> line.caller == null).toList();
+        if (!unknown.isEmpty()) {
+            Map<Ports, String> owners = Sockets.of(pids);
+            unknown.forEach(line -> line.identify(owners));
+        }
     }
 
     /** What was held back arrives late or, with {@code drop}, is lost with its connection. */
@@ -119,13 +132,8 @@ final class Switchboard implements AutoCloseable {
             }
         }
 
-        String identify(Map<Ports, String> owners) {
-            String known = caller;
-            if (known == null) {
-                known = owners.getOrDefault(new Ports(front.getPort(), front.getLocalPort()), BrokenLink.CLIENTS);
-                caller = known;
-            }
-            return known;
+        void identify(Map<Ports, String> owners) {
+            caller = owners.getOrDefault(new Ports(front.getPort(), front.getLocalPort()), BrokenLink.CLIENTS);
         }
 
         boolean held(boolean inbound) {
@@ -133,9 +141,15 @@ final class Switchboard implements AutoCloseable {
             if (now == null) {
                 return false;
             }
-            String known = caller;
-            String other = known == null ? identify(Sockets.of(now.pids)) : known;
-            return !other.equals(callee) && (inbound ? now.blocks.test(other, callee) : now.blocks.test(callee, other));
+            if (caller == null) {
+                CompletableFuture.runAsync(() -> identifyLines(now.pids), inspector)
+                        .join();
+            }
+            // A line that has been closed meanwhile is still unknown.
+            String other = caller;
+            return other != null
+                    && !other.equals(callee)
+                    && (inbound ? now.blocks.test(other, callee) : now.blocks.test(callee, other));
         }
 
         void close() {
@@ -158,6 +172,8 @@ final class Switchboard implements AutoCloseable {
     @Override
     public void close() {
         listeners.forEach(Switchboard::closeQuietly);
+        cut = null;
         lines.forEach(Line::close);
+        inspector.shutdown();
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Records the cluster's status a few times a second. */
 public final class Watcher implements AutoCloseable {
@@ -95,15 +96,10 @@ public final class Watcher implements AutoCloseable {
                 range.getKind(),
                 Cells.ofSpan(span.getStartCell(), span.getEndCell(), span.getEndHash()),
                 range.getLeader(),
-                names(range.getReplicasList()),
-                names(range.getLearnersList()));
-    }
-
-    /** A replica on a disk that has been replaced still has its server's address. */
-    private static List<String> names(List<String> replicas) {
-        return replicas.stream()
-                .map(name -> name.replace(" (its old disk)", ""))
-                .toList();
+                // A replica on a disk that has been replaced still has its server's address.
+                Stream.concat(range.getReplicasList().stream(), range.getOldDisksList().stream())
+                        .toList(),
+                List.copyOf(range.getLearnersList()));
     }
 
     @Override
