@@ -195,7 +195,7 @@ class LeaseScenarioTest {
 
     @Test
     void aGrantThatHasRunOutIsNotRevivedByItsHoldersNextBatch() {
-        // Any other range between the two would break the pledge if it changed its leader.
+        // Any other range between the two would end the epoch if it changed its leader.
         dropOnlyOrders();
         handOver(Key.CONTROL, leader);
         stage.world.runFor(SECONDS);
@@ -216,7 +216,7 @@ class LeaseScenarioTest {
         List<Outcome> outcomes = new ArrayList<>();
         stage.client.write(List.of(Edit.put(bike(0), PLACE)), outcomes::addAll);
         stage.world.runFor(50 * MILLIS);
-        // A leader that is handing over cannot drop the reader, which would break the pledge too.
+        // A leader that is handing over cannot drop the reader, which would end the epoch too.
         leader.loop().execute(() -> leader.node().handOver(() -> {}));
         stage.cluster.await("the grant to run out", 1, () -> !outcomes.isEmpty());
 

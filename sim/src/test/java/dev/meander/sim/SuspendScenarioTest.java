@@ -153,7 +153,7 @@ class SuspendScenarioTest {
         stage.world.runFor(150 * MILLIS);
 
         Runnable resume = reader.computer.suspend();
-        for (int i = 30; i < places.size(); i++) {
+        for (int i = 1; i < places.size(); i++) {
             stage.put(bike(i), places.getFirst());
         }
         stage.world.runFor(sleepNanos);

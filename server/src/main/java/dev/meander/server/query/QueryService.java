@@ -46,8 +46,6 @@ public final class QueryService {
     private static final double MAX_SEARCH_MICROS = 2000;
 
     private static final int MAX_FETCH_BYTES = 1 << 20;
-    /** The share of the retention that a window may use; the rest covers the difference between clocks' rates. */
-    private static final double USABLE_RETENTION = 0.9;
 
     /** What a client asks for when it expects no other reply. */
     private static final long SOLE_WINDOW = 1;
