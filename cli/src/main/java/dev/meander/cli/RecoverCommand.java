@@ -99,7 +99,7 @@ final class RecoverCommand extends ClientCommand {
 
     private void printLost(Findings findings) {
         line("Ranges that " + (acceptLoss ? "had" : "have") + " lost their majority: "
-                + number(findings.lost().size()));
+                + number(findings.lost().stream().map(LostRange::id).distinct().count()));
         Table table = new Table(5, "RANGE", "KIND", "MISSING", "BEST COPY", "OTHER COPIES", "ITEMS");
         for (LostRange range : findings.lost()) {
             List<String> copies = Lists.transform(range.copies(), RecoverCommand::describe);

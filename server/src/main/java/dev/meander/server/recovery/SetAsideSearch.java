@@ -75,7 +75,9 @@ final class SetAsideSearch implements Disk.RowReader {
     private void addLog(ReplicaRecord record) {
         for (Command command : new Tail(record, _ -> null).commands()) {
             command.getSteps().getStepsList().stream()
-                    .filter(step -> step.getArrive() && !step.hasPatch() && names.contains(step.getName()))
+                    // A patch has only part of an item, and a check none of it.
+                    .filter(step -> step.getArrive() && !step.hasPatch() && !step.hasCheck())
+                    .filter(step -> names.contains(step.getName()))
                     .forEach(step ->
                             add(step.toBuilder().clearOrigin().clearFresh().build()));
         }

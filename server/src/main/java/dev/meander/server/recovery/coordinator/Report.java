@@ -7,14 +7,17 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RecoveryReply.Survey;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one run's {@link Findings}. */
 final class Report {
@@ -70,12 +73,17 @@ final class Report {
         return new Findings.Items(harms.count(harm), List.copyOf(harmed.get(harm)));
     }
 
+    private static boolean hasReplica(@Nullable Survey server, Span span) {
+        return server != null
+                && server.getCopiesList().stream()
+                        .anyMatch(copy -> copy.getFolder().isEmpty()
+                                && Wire.span(copy.getRange()).overlaps(span));
+    }
+
     private Findings.LostRange describe(Plan.Revival revival, Census census) {
         RangeDescriptor range = requireNonNullElse(revival.former(), RangeDescriptor.getDefaultInstance());
         List<String> missing = range.getMembers().getVotersList().stream()
-                .filter(voter -> revival.copies().stream()
-                        .noneMatch(copy ->
-                                copy.getReplica() == voter && copy.getFolder().isEmpty()))
+                .filter(voter -> !hasReplica(census.answers().get(Ids.nodeOf(voter)), revival.span()))
                 .map(voter -> session.nameOf(Ids.nodeOf(voter)))
                 .sorted()
                 .toList();
