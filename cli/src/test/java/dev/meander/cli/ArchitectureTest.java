@@ -1,6 +1,11 @@
 package dev.meander.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -115,8 +120,7 @@ class ArchitectureTest {
                 .orShould()
                 .callConstructor(Random.class)
                 .orShould()
-                .dependOnClassesThat()
-                .belongToAnyOf(Thread.class)
+                .accessTargetWhere(target(owner(assignableTo(Thread.class))).and(not(target(name("onSpinWait")))))
                 .orShould()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")

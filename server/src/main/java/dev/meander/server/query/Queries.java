@@ -27,6 +27,9 @@ public final class Queries {
     /** The share of a range's reads to serve, for those where it is below 1; see {@link Strain#crowdShare}. */
     private volatile Map<Long, Double> shares = Map.of();
 
+    /** Whether a new read link would start a thread. */
+    private volatile boolean hasSpareThreads;
+
     public Queries(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
@@ -41,6 +44,7 @@ public final class Queries {
     public QueryService serviceOn(Loop thread, DoubleSupplier otherWork) {
         ReadLog log = new ReadLog();
         logs.add(log);
+        hasSpareThreads = logs.size() <= services.settings().queryThreads();
         ReadQueue queue = new ReadQueue(
                 thread,
                 services.counters(),
@@ -52,6 +56,7 @@ public final class Queries {
                 replicas,
                 queue,
                 log,
+                () -> hasSpareThreads,
                 (ranges, arrival) -> services.loop().execute(() -> prepare(ranges, arrival, wake)));
     }
 

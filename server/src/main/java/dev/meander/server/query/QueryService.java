@@ -32,6 +32,7 @@ import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
@@ -45,6 +46,9 @@ public final class QueryService {
     /** A search that took longer was paused, and its range is no hotter for that. */
     private static final double MAX_SEARCH_MICROS = 2000;
 
+    /** In percent of a thread. The socket takes about a quarter as much again. */
+    private static final int BUSY_LOAD = 50;
+
     private static final int MAX_FETCH_BYTES = 1 << 20;
 
     /** What a client asks for when it expects no other reply. */
@@ -54,6 +58,7 @@ public final class QueryService {
     private final Replicas replicas;
     private final ReadQueue queue;
     private final ReadLog log;
+    private final BooleanSupplier hasSpareThreads;
     private final BiConsumer<List<Replica>, Arrival> prepare;
     private final Searcher searcher = new Searcher();
 
@@ -63,11 +68,13 @@ public final class QueryService {
             Replicas replicas,
             ReadQueue queue,
             ReadLog log,
+            BooleanSupplier hasSpareThreads,
             BiConsumer<List<Replica>, Arrival> prepare) {
         this.services = services;
         this.replicas = replicas;
         this.queue = queue;
         this.log = log;
+        this.hasSpareThreads = hasSpareThreads;
         this.prepare = prepare;
     }
 
@@ -203,7 +210,8 @@ public final class QueryService {
         services.counters().count(QUERIES);
         return Message.newBuilder()
                 .setNanos(nowNanos)
-                .setQueryReply(reply.setLoad(queue.load()))
+                .setQueryReply(reply.setLoad(queue.load())
+                        .setLinkIsBusy(queue.load() > BUSY_LOAD && hasSpareThreads.getAsBoolean()))
                 .setTimeMs(services.wallClock().estimateMillis());
     }
 
