@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Chase extends Fetch {
     private static final int MAX_NOTES = 500_000;
-    /** Of the retention, which the server measures by its own clock. */
-    private static final double SAFE_SHARE = 0.9;
 
     private final Search search;
     private final Results results;

@@ -73,6 +73,8 @@ class ChosenIdsScenarioTest {
                 .orElseThrow();
         put(names, 1000);
         stage.put(first, later);
+        // The note of this move would lead to the item too.
+        stage.world.runFor(5 * World.SECONDS);
         List<SimClient.Result> results = new ArrayList<>();
 
         stage.client.read(
