@@ -22,6 +22,8 @@ final class ClientLoop {
     /** About a millisecond of work for each of three servers. */
     private static final double MANY_READS = 96;
 
+    private static final double MANY_READS_ON_BUSY_LINK = 16;
+
     final Loop loop;
     final Cluster cluster;
     final Usage usage;
@@ -63,7 +65,8 @@ final class ClientLoop {
      * each connection has one thread too. From any thread.
      */
     double strain() {
-        return Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + reads.running()) / MANY_READS);
+        double many = cluster.peers.hasBusyLink() ? MANY_READS_ON_BUSY_LINK : MANY_READS;
+        return Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + reads.running()) / many);
     }
 
     /** Starts a call other than a write. From any thread, like the methods that follow. */

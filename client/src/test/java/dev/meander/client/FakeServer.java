@@ -37,6 +37,7 @@ final class FakeServer {
     boolean frozen;
     boolean dead;
     boolean overloaded;
+    boolean linkIsBusy;
     boolean leased = true;
 
     private final FakeCluster cluster;
@@ -133,7 +134,10 @@ final class FakeServer {
             }
         }
         return Message.newBuilder()
-                .setQueryReply(cluster.store.query(request, answered).addAllHints(hints));
+                .setQueryReply(cluster.store
+                        .query(request, answered)
+                        .addAllHints(hints)
+                        .setLinkIsBusy(linkIsBusy));
     }
 
     private Fetched fetch(Place place) {

@@ -21,6 +21,7 @@ public final class Peers {
     /** An answer up to this size takes about as long as any other. */
     private static final int SMALL_REPLY_BYTES = 64 << 10;
 
+    private static final long BUSY_NANOS = 10_000_000;
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
     public final Stamps stamps;
@@ -36,6 +37,9 @@ public final class Peers {
     private final HedgeDelay hedgeDelay;
     private final Map<Long, Peer> byNode = new HashMap<>();
     private @Nullable Peer lastHeard;
+
+    private volatile boolean busyLink;
+    private long busyUntilNanos;
 
     Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay) {
         this.loop = loop;
@@ -73,11 +77,22 @@ public final class Peers {
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);
             }
+            if (reply.getQueryReply().getLinkIsBusy()) {
+                busyUntilNanos = now + BUSY_NANOS;
+            }
+            if (busyLink != now < busyUntilNanos) {
+                busyLink = now < busyUntilNanos;
+            }
             if (timed && isSmallAnswer(reply)) {
                 peer.observe(now - sent, slowNanos(), now);
             }
             onReply.accept(reply);
         });
+    }
+
+    /** Whether a server has just said that another link would get a thread of its own. From any thread. */
+    public boolean hasBusyLink() {
+        return busyLink;
     }
 
     /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */
