@@ -14,9 +14,12 @@ public record Failover(int electionMs, int leaseMs) {
     /** For the messages and syncs that follow each timer, on a loaded server. */
     private static final long SLACK_NANOS = 1_000_000_000L;
 
-    /** Longer than any election that a majority would need. Its timeouts are drawn from up to twice the least. */
+    /** To notice a broken link and find a way round it, which no setting makes quicker. */
+    private static final long DETOUR_NANOS = 2_000_000_000L;
+
+    /** Longer than any search for a leader that a majority would need, an election included. An election's timeouts are drawn from up to twice the least. */
     public long electionNanos() {
-        return 2 * (electionMs * 1_000_000L) + SLACK_NANOS;
+        return Math.max(2 * (electionMs * 1_000_000L), DETOUR_NANOS) + SLACK_NANOS;
     }
 
     /** Longer than a range keeps a write waiting. An election and a dead reader's lease run side by side. */

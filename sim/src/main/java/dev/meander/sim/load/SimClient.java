@@ -96,13 +96,14 @@ public final class SimClient {
         return running;
     }
 
-    /** Is told of every failed call, but for conflicts and excused reads. */
+    /** Is told of every failed call, but for conflicts and for calls that have outlasted the retention time. */
     public void onFailure(Consumer<MeanderException> onFailure) {
         this.onFailure = onFailure;
     }
 
     public void write(List<Edit> edits, Consumer<List<Outcome>> done) {
         begin(() -> {
+            long began = world.now();
             List<Change> changes = edits.stream()
                     .map(edit -> history.begin(
                             edit.name, edit.place, edit.padding, edit.condition, edit.details, world.now()))
@@ -118,7 +119,7 @@ public final class SimClient {
                                 .map(write -> new Outcome(0, false, error))
                                 .toList();
                 for (int i = 0; i < changes.size(); i++) {
-                    record(changes.get(i), outcomes.get(i));
+                    record(changes.get(i), outcomes.get(i), began);
                 }
                 running--;
                 done.accept(outcomes);
@@ -179,7 +180,7 @@ public final class SimClient {
         loop.at(world.now(), call);
     }
 
-    private void record(Change change, Outcome outcome) {
+    private void record(Change change, Outcome outcome, long began) {
         MeanderException error = outcome.error();
         Change.Outcome kind = error == null
                 ? Change.Outcome.SAVED
@@ -191,7 +192,11 @@ public final class SimClient {
         history.end(change, kind, error == null ? outcome.version() : 0, outcome.existed(), world.now());
         world.count("write." + kind.name().toLowerCase(Locale.ROOT));
         world.trace(() -> computer + " ends " + change.name + " " + change + " " + error);
-        if (error != null && kind != Change.Outcome.CONFLICT) {
+        // Receipts last for the retention time, which some runs make shorter than a write can take amid rebalancing.
+        boolean excused = kind == Change.Outcome.UNKNOWN
+                && String.valueOf(error).contains("no longer remembers")
+                && world.now() - began > retentionNanos;
+        if (error != null && kind != Change.Outcome.CONFLICT && !excused) {
             failed(error);
         }
     }
