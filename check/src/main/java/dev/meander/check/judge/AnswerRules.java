@@ -221,15 +221,23 @@ final class AnswerRules {
             if (!scope.concerns(life)) {
                 continue;
             }
-            List<State> possible = life.during(read.call().start(), read.call().end());
-            if (!scope.holdsAll(possible) || (query.kind() == Kind.PAGED && possible.size() > 1)) {
+            List<State> saved =
+                    life.savedDuring(read.call().start(), read.call().end());
+            if (!scope.holdsAll(saved)) {
                 continue;
             }
-            if (possible.size() > 1 && query.searches()) {
-                countMove(read, possible);
-            }
             if (!shown.containsKey(life.item)) {
-                wrong(possible.size() > 1 ? MOVES : EXACT, read, "lacks " + possible.getFirst().write);
+                List<State> possible =
+                        life.during(read.call().start(), read.call().end());
+                if (scope.holdsAll(possible) && (query.kind() != Kind.PAGED || possible.size() == 1)) {
+                    wrong(possible.size() > 1 ? MOVES : EXACT, read, "lacks " + possible.getFirst().write);
+                }
+            } else if (saved.size() > 1
+                    && query.searches()
+                    && query.kind() != Kind.PAGED
+                    && scope.holdsAll(
+                            life.during(read.call().start(), read.call().end()))) {
+                countMove(read, saved);
             }
         }
     }
@@ -237,7 +245,7 @@ final class AnswerRules {
     private void countMove(Read read, List<State> possible) {
         State to = possible.get(0);
         State from = possible.get(1);
-        if (from.acknowledged == Life.NEVER || Objects.equals(from.place, to.place)) {
+        if (Objects.equals(from.place, to.place)) {
             return;
         }
         verdicts.exercised(MOVES, "items that moved within a circle while it was searched", 1);

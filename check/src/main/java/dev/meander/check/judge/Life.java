@@ -218,6 +218,17 @@ final class Life {
 
     /** Every state that a call from start to end may have met. */
     List<State> during(long start, long end) {
+        List<State> possible = savedDuring(start, end);
+        for (State state : inDoubt) {
+            if (state.possible(start, end)) {
+                possible.add(state);
+            }
+        }
+        return possible;
+    }
+
+    /** Those of them that were acknowledged, latest first. They are much quicker to find. */
+    List<State> savedDuring(long start, long end) {
         int low = 0;
         int high = saved.size();
         while (high - low > 1) {
@@ -232,11 +243,6 @@ final class Life {
         for (int i = low; i >= 0 && saved.get(i).horizon >= start; i--) {
             if (saved.get(i).possible(start, end)) {
                 possible.add(saved.get(i));
-            }
-        }
-        for (State state : inDoubt) {
-            if (state.possible(start, end)) {
-                possible.add(state);
             }
         }
         return possible;
