@@ -29,7 +29,8 @@ class ShortRunTest {
                 .as(run.json.toPrettyString())
                 .hasSize(5)
                 .containsOnly("HELD");
-        assertThat(List.of("  patches", "  with a time to live", "  with conditions", "  in a polygon", "  page by page"))
+        assertThat(List.of(
+                        "  patches", "  with a time to live", "  with conditions", "  in a polygon", "  page by page"))
                 .allMatch(count -> run.json.findValue(count).asLong() > 0);
 
         // Said to be refused, these writes must not be in the answers that they are in.
@@ -48,7 +49,12 @@ class ShortRunTest {
     @Test
     void anImportOutlivesAKillABrokenLinkAndAnUnreadableFolder(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         Result run = check(
-                "--dir=" + dir, "--import", "--nodes=3", "--duration=0", "--rate=300", "--faults=kill,client-link,unreadable");
+                "--dir=" + dir,
+                "--import",
+                "--nodes=3",
+                "--duration=0",
+                "--rate=300",
+                "--faults=kill,client-link,unreadable");
         assertThat(run.status).as(run.json.toPrettyString()).isZero();
         assertThat(run.json.findValue("  rows of an import").asLong()).isPositive();
         assertThat(run.json.findValue("probes beside a broken link").asLong()).isPositive();
