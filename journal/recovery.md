@@ -52,6 +52,8 @@ why a home with a bad block is not used at all.
 - *Any older copy is better than none.* In a run of `meander check`, a second recovery took an item from a folder that the first had left,
   with a value that had been deleted two minutes before. Only the disks of the lost ranges are searched now. The new descriptors name them
   until they are released, so that an interrupted run searches the same ones.
+- *A range with a leader is not lost.* In one of 16,000 seeds all of a range's servers went back to before a split, while another server ran on
+  and kept the parts in the map. The range had a leader, and no client would go to it. It now counts as lost.
 - *Telling a given-up server when it next speaks is enough.* Two paused replicas hear from each other a round trip after they wake, and
   from anybody else only after dialling again. In the simulator they renewed their leases. A server that has stood still for as long as a
   survey takes now asks for its own record first.

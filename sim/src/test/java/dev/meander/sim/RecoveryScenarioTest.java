@@ -40,6 +40,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
@@ -357,6 +358,23 @@ class RecoveryScenarioTest {
 
         assertThat(operator.recover().gone().first()).containsExactlyInAnyOrderElementsOf(names(0, 10));
         finishWith(Map.of());
+    }
+
+    /** As when all its servers were set back to before a split, and another server ran on. */
+    @Test
+    void aRangeThatTheMapRemembersFurtherOnIsFoundedAnew() {
+        put(0, 20, PARIS);
+        put(20, 40, SYDNEY);
+        RangeDescriptor ground = cluster.rangeOf(BORDER);
+        RangeDescriptor.Builder vanished = ground.toBuilder()
+                .setId(ground.getId() + 1)
+                .setSpan(Wire.of(new Span(BORDER, Key.FIRST_HOME)))
+                .setGeneration(ground.getGeneration() + 100);
+        n1.host().map().learn(RangeHint.newBuilder().setRange(vanished).build());
+        world.runFor(5 * SECONDS);
+
+        assertThat(operator.recover().lost()).isNotEmpty().allMatch(range -> range.kind() == RangeKind.GROUND);
+        finishWith(written);
     }
 
     @Test

@@ -59,7 +59,7 @@ final class Surveyor {
                 Found found = describe(replicas.record(replica), Shelf.of(replicas), spans);
                 found.copy
                         .setCluster(host.cluster())
-                        .setLeading(leading.contains(replica.id()) && !replica.isQuarantined())
+                        .setLeading(leading.contains(replica.id()) && !replica.isQuarantined() && !isOvertaken(replica))
                         .setSealed(replicas.isSealed(replica));
                 copies.add(found);
             }
@@ -111,6 +111,16 @@ final class Surveyor {
             return;
         }
         done.accept(survey);
+    }
+
+    /**
+     * Whether the map has a newer descriptor for some of its keys. If that lasts, the whole range has gone back in time,
+     * and clients are sent to one that no longer exists.
+     */
+    private boolean isOvertaken(Replica replica) {
+        return services.map().routes(replica.span()).stream()
+                .anyMatch(route ->
+                        route.range().getGeneration() > replica.descriptor().getGeneration());
     }
 
     /** A leader that has just lost its majority does not know yet, so each must hear from one now. */
