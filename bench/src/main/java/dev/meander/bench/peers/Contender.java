@@ -16,8 +16,12 @@ interface Contender {
         }
     }
 
-    /** An item at a position: a row of an answer, or where a move takes it. */
-    record Spot(String id, double lat, double lon) {}
+    /** An item at a position: a row of an answer, or where a move takes it. The value is empty unless values are compared. */
+    record Spot(String id, double lat, double lon, String value) {
+        Spot(String id, double lat, double lon) {
+            this(id, lat, lon, "");
+        }
+    }
 
     /** Without a value it keeps the one that the item has. */
     @SuppressWarnings("ArrayRecordComponent") // never compared

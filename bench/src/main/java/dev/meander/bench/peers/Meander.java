@@ -1,5 +1,7 @@
 package dev.meander.bench.peers;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.meander.bench.world.Shard;
 import dev.meander.bench.world.Stock;
 import dev.meander.client.Answer;
@@ -24,9 +26,11 @@ final class Meander implements Contender {
     final LocalCluster cluster;
 
     private final List<MeanderClient> clients = new ArrayList<>();
+    private final Places places;
     private int opened;
 
     Meander(Programs programs, Places places) throws IOException {
+        this.places = places;
         cluster = LocalCluster.create(programs.dir.resolve("meander"), 3, Map.of());
         cluster.names().forEach(name -> cluster.prefix(name, programs.pin));
         cluster.prefix(LocalCluster.GATEWAY, programs.pin);
@@ -69,7 +73,7 @@ final class Meander implements Contender {
 
     @Override
     public Session open() {
-        return new Line(clients.get(opened++ % clients.size()).async());
+        return new Line(clients.get(opened++ % clients.size()).async(), places);
     }
 
     private static Write put(String layer, Move move) {
@@ -81,7 +85,7 @@ final class Meander implements Contender {
         return layer.equals(Places.FLEET) ? put.fields(Map.of("battery", Places.battery(to), "state", "free")) : put;
     }
 
-    private record Line(AsyncClient client) implements Session {
+    private record Line(AsyncClient client, Places places) implements Session {
         @Override
         public long count(List<Ask> asks) {
             return asks.stream().map(this::send).toList().stream()
@@ -92,7 +96,8 @@ final class Meander implements Contender {
         @Override
         public void find(Ask ask, Consumer<Spot> found) {
             for (Cursor row = send(ask).join().cursor(); row.next(); ) {
-                found.accept(new Spot(row.id(), row.lat(), row.lon()));
+                String value = places.hasValues(ask.layer()) ? new String(row.value(), US_ASCII) : "";
+                found.accept(new Spot(row.id(), row.lat(), row.lon(), value));
             }
         }
 
@@ -119,8 +124,8 @@ final class Meander implements Contender {
         private CompletableFuture<Answer> send(Ask ask) {
             Search search = Search.circle(ask.centre().lat(), ask.centre().lon(), ask.radiusMeters())
                     .layers(ask.layer())
-                    .withoutValues()
                     .withoutFields();
+            search = places.hasValues(ask.layer()) ? search : search.withoutValues();
             search = ask.battery() > 0 ? search.where("battery", ">=", ask.battery()) : search;
             return client.search(ask.limit() > 0 ? search.nearest(ask.limit()) : search);
         }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +51,9 @@ public final class PeersCommand implements Callable<Integer> {
     @Option(names = "--items", paramLabel = "N", description = "Default: 2000000.")
     private long items = 2_000_000;
 
+    @Option(names = "--values", description = "Ids are random UUIDs, and answers carry values.")
+    private boolean values;
+
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Of each trial in each round. Default: 3.")
     private double seconds = 3;
 
@@ -62,7 +66,10 @@ public final class PeersCommand implements Callable<Integer> {
     @Option(names = "--dir", paramLabel = "DIR", description = "Where a scratch folder is made. Default: /var/tmp.")
     private Path dir = Path.of("/var/tmp");
 
-    @Option(names = "--redis-server", paramLabel = "PROGRAM", description = "7.2 or later. Default: from PATH.")
+    @Option(
+            names = "--redis-server",
+            paramLabel = "PROGRAM",
+            description = "7.2 or later, or valkey-server. Default: from PATH.")
     private String redisServer = "redis-server";
 
     @Option(names = "--postgres-bin", paramLabel = "DIR", description = "Default: /usr/lib/postgresql/15/bin.")
@@ -78,7 +85,7 @@ public final class PeersCommand implements Callable<Integer> {
         checkArgument(items >= 50_000 && items <= 20_000_000, "--items must be from 50000 to 20000000");
         checkArgument(seconds >= 0.1 && seconds <= 600, "--duration must be from 0.1 to 600");
         checkArgument(rounds >= 1 && rounds <= 100, "--rounds must be from 1 to 100");
-        Places places = new Places(items);
+        Places places = new Places(items, values);
         List<Map<String, Object>> rows = new ArrayList<>();
         try (Programs programs =
                 new Programs(dir.toAbsolutePath(), cores == null ? List.of() : List.of("taskset", "-c", cores))) {
@@ -92,7 +99,7 @@ public final class PeersCommand implements Callable<Integer> {
             }
             Meander meander = new Meander(programs, places);
             all.addFirst(meander);
-            rows.addAll(measure(queries(places, meander, all), places));
+            rows.addAll(measure(queries(places, meander, withHashes(all)), places));
             // Last, because the queries are checked against the data as it was loaded.
             rows.addAll(measure(moves(all), places));
         }
@@ -102,6 +109,12 @@ public final class PeersCommand implements Callable<Integer> {
         figures.put("problems", wrong.stream().limit(10).toList());
         output.print(figures);
         return wrong.isEmpty() ? 0 : 1;
+    }
+
+    private static List<Contender> withHashes(List<Contender> all) {
+        return all.stream()
+                .flatMap(each -> each instanceof Redis redis ? Stream.of(redis, redis.withHashes()) : Stream.of(each))
+                .toList();
     }
 
     private static List<Entry> queries(Places places, Meander meander, List<Contender> all) {
@@ -116,7 +129,9 @@ public final class PeersCommand implements Callable<Integer> {
             all.forEach(contender -> entries.add(new Entry(trial, contender)));
             if (results == HTTP_RESULTS) {
                 all.forEach(contender -> entries.add(new Entry(trial.singly(), contender)));
-                entries.add(new Entry(trial.singly(), new Http(meander)));
+                if (!places.hasValues(Places.MAIN)) {
+                    entries.add(new Entry(trial.singly(), new Http(meander)));
+                }
             }
         }
         Trial nearest = nearest("nearest-1km", places, Places.MAIN, 1000);

@@ -1,5 +1,7 @@
 package dev.meander.bench.peers;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import dev.meander.bench.peers.Contender.Ask;
@@ -37,20 +39,28 @@ final class Places {
     final World world;
     final Position pile;
 
-    Places(long items) {
-        world = new World(1, items, 0, new Layers(List.of(0, 0, 100, 0)));
+    private final boolean values;
+
+    /** With {@code values}, ids are random UUIDs and the answers about {@link #MAIN} carry values. */
+    Places(long items, boolean values) {
+        this.values = values;
+        world = new World(1, items, 0, new Layers(List.of(0, 0, 100, 0)), values);
         pile = World.offset(world.centres().getFirst(), 60_000, 0);
     }
 
+    boolean hasValues(String layer) {
+        return values && layer.equals(MAIN);
+    }
+
     Spot spot(long item) {
-        return spot(world.id(item), world.position(item));
+        return spot(MAIN, item, world.position(item));
     }
 
     /** To somewhere near where the item was loaded. */
     Move move(long item, SplittableRandom random) {
         double angle = random.nextDouble(2 * Math.PI);
         Position to = World.offset(world.position(item), MOVE_METERS * Math.sin(angle), MOVE_METERS * Math.cos(angle));
-        return new Move(spot(world.id(item), to), world.value(item));
+        return new Move(spot(MAIN, item, to), world.value(item));
     }
 
     Position centre(SplittableRandom random) {
@@ -67,7 +77,7 @@ final class Places {
     void forEachExtra(String layer, Consumer<Spot> action) {
         int step = layer.equals(RARE) ? ITEMS_PER_RARE : layer.equals(PILE) ? ITEMS_PER_PILED : 2;
         for (long item = 0; item < world.items(); item += step) {
-            action.accept(layer.equals(PILE) ? spot(world.id(item), pile) : spot(item));
+            action.accept(spot(layer, item, layer.equals(PILE) ? pile : world.position(item)));
         }
     }
 
@@ -78,13 +88,21 @@ final class Places {
             double trial = radius;
             double mean = IntStream.range(0, 1000)
                     .parallel()
-                    .map(i -> within(new Ask(MAIN, centre(new SplittableRandom(i)), trial, 0))
-                            .size())
+                    .map(i -> count(centre(new SplittableRandom(i)), trial))
                     .average()
                     .orElseThrow();
             radius *= Math.sqrt(results / mean);
         }
         return radius;
+    }
+
+    private int count(Position centre, double radius) {
+        int[] inside = {0};
+        world.forEachAround(centre, radius, item -> {
+            Position at = world.position(item);
+            inside[0] += Geo.distanceMeters(centre.lat(), centre.lon(), at.lat(), at.lon()) <= radius ? 1 : 0;
+        });
+        return inside[0];
     }
 
     /** What is wrong with an answer about the data as loaded, if anything. Items near the rim may go either way. */
@@ -100,6 +118,9 @@ final class Places {
             Spot real = truth.remove(found.id());
             if (real == null || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
                 return Optional.of(found + " is misplaced, repeated or outside " + ask);
+            }
+            if (!real.value().equals(found.value())) {
+                return Optional.of(found + " has the wrong value");
             }
         }
         if (ask.limit() > 0 && answer.size() > ask.limit()) {
@@ -131,7 +152,8 @@ final class Places {
         return Geo.distanceMeters(ask.centre().lat(), ask.centre().lon(), spot.lat(), spot.lon());
     }
 
-    private static Spot spot(String id, Position position) {
-        return new Spot(id, position.lat(), position.lon());
+    private Spot spot(String layer, long item, Position position) {
+        String value = hasValues(layer) ? new String(world.value(item), US_ASCII) : "";
+        return new Spot(world.id(item), position.lat(), position.lon(), value);
     }
 }

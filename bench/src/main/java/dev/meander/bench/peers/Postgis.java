@@ -35,13 +35,15 @@ final class Postgis implements Contender {
             + " max_wal_size=16GB checkpoint_timeout=1h random_page_cost=1.1 jit=off autovacuum=off"
             + " max_parallel_workers_per_gather=0 plan_cache_mode=force_generic_plan unix_socket_directories=";
     private static final String WITHIN =
-            "SELECT id, ST_Y(g::geometry), ST_X(g::geometry) FROM %s WHERE ST_DWithin(g, ?::geography, ?::float8, false)";
+            "SELECT id, ST_Y(g::geometry), ST_X(g::geometry)%s FROM %s WHERE ST_DWithin(g, ?::geography, ?::float8, false)";
 
     private final String password = UUID.randomUUID().toString();
+    private final Places places;
     private final int port;
     private final Process server;
 
     Postgis(Programs programs, Path bin, Places places) throws IOException, SQLException {
+        this.places = places;
         port = Programs.freePort();
         Path home = Files.createDirectory(programs.dir.resolve("postgres"));
         Path secret = Files.writeString(home.resolve("password"), password);
@@ -133,7 +135,7 @@ final class Postgis implements Contender {
 
     @Override
     public Session open() throws SQLException {
-        return new Line(connect());
+        return new Line(connect(), places);
     }
 
     private Connection connect() throws SQLException {
@@ -149,7 +151,7 @@ final class Postgis implements Contender {
     }
 
     /** The driver caches prepared statements by their text, and pipelines those that come in one string or batch. */
-    private record Line(Connection connection) implements Session {
+    private record Line(Connection connection, Places places) implements Session {
         @Override
         public long count(List<Ask> asks) throws SQLException {
             long items = 0;
@@ -167,7 +169,8 @@ final class Postgis implements Contender {
         public void find(Ask ask, Consumer<Spot> found) throws SQLException {
             try (PreparedStatement statement = execute(List.of(ask))) {
                 for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
-                    found.accept(new Spot(rows.getString(1), rows.getDouble(2), rows.getDouble(3)));
+                    String value = places.hasValues(ask.layer()) ? new String(rows.getBytes(4), UTF_8) : "";
+                    found.accept(new Spot(rows.getString(1), rows.getDouble(2), rows.getDouble(3), value));
                 }
             }
         }
@@ -193,7 +196,9 @@ final class Postgis implements Contender {
         private PreparedStatement execute(List<Ask> asks) throws SQLException {
             int limit = asks.getFirst().limit();
             int battery = asks.getFirst().battery();
-            String within = WITHIN.formatted(asks.getFirst().layer().equals(Places.FLEET) ? "items_fleet" : "items")
+            String layer = asks.getFirst().layer();
+            String within = WITHIN.formatted(
+                            places.hasValues(layer) ? ", v" : "", layer.equals(Places.FLEET) ? "items_fleet" : "items")
                     + (battery > 0 ? " AND battery >= " + battery : "");
             String one = limit == 0 ? within : within + " ORDER BY g <-> ?::geography LIMIT " + limit;
             PreparedStatement statement =

@@ -3,6 +3,7 @@ package dev.meander.bench.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import dev.meander.geo.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,17 +16,32 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.RedisProtocol;
 
-/** A primary and two replicas that sync every write. One GEO key holds the items, without their values. */
+/** A primary and two replicas that sync every write. One GEO key holds the items. It has no place for
+ * values, so where they are compared each follows its id in the member's name. */
 final class Redis implements Contender {
     private static final String OPTIONS = "--bind 127.0.0.1 --appendonly yes --appendfsync always"
             + " --auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0";
     private static final String KEY = "items";
     private static final int LOAD_BATCH = 5000;
+    private static final String BEFORE_VALUE = ":";
+    private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
+    private static final double MAX_LATITUDE = 85.05112878;
 
     private final List<ProcessHandle> processes = new ArrayList<>();
     private final int port;
+    private final String name;
+    private final boolean hashes;
+
+    private Redis(Redis running) {
+        processes.addAll(running.processes);
+        port = running.port;
+        name = running.name + "-hash";
+        hashes = true;
+    }
 
     Redis(Programs programs, String program, Places places) throws IOException {
+        name = program.endsWith("valkey-server") ? "valkey" : "redis";
+        hashes = false;
         port = Programs.freePort();
         start(programs, program, port, List.of());
         for (int i = 0; i < 2; i++) {
@@ -41,15 +57,20 @@ final class Redis implements Contender {
         }
     }
 
+    /** The same servers, asked for each position as its geohash: one integer, which is cheaper to print than two doubles. */
+    Redis withHashes() {
+        return new Redis(this);
+    }
+
     private void start(Programs programs, String program, int own, List<String> more) throws IOException {
-        String name = "redis-" + own;
-        Path dir = Files.createDirectory(programs.dir.resolve(name));
+        String server = name + "-" + own;
+        Path dir = Files.createDirectory(programs.dir.resolve(server));
         List<String> command = new ArrayList<>(List.of(program, "--port", "" + own, "--dir", "" + dir, "--save", ""));
         command.addAll(Splitter.on(' ').splitToList(OPTIONS));
         command.addAll(more);
-        Process process = programs.start(name, command);
+        Process process = programs.start(server, command);
         processes.add(process.toHandle());
-        programs.await(name, process, () -> {
+        programs.await(server, process, () -> {
             try (Connection connection = connect(own)) {
                 connection.sendCommand(Command.INFO, "replication");
                 return connection.getBulkReply().contains(more.isEmpty() ? "role:master" : "master_link_status:up");
@@ -59,7 +80,7 @@ final class Redis implements Contender {
 
     @Override
     public String name() {
-        return "redis";
+        return name;
     }
 
     /** It keeps 52 bits of a position, and its earth is 0.03% larger. */
@@ -75,7 +96,7 @@ final class Redis implements Contender {
 
     @Override
     public Line open() {
-        return new Line(connect(port));
+        return new Line(connect(port), hashes);
     }
 
     private static Connection connect(int port) {
@@ -87,7 +108,18 @@ final class Redis implements Contender {
                         .build());
     }
 
-    record Line(Connection connection) implements Session {
+    /** The middle of a cell. Its 52 bits halve the longitudes and the latitudes in turn. */
+    static Position position(long geohash) {
+        return new Position(
+                middle(Long.compress(geohash, EVEN_BITS), MAX_LATITUDE),
+                middle(Long.compress(geohash, ~EVEN_BITS), 180));
+    }
+
+    private static double middle(long step, double limit) {
+        return ((step + 0.5) / (1 << 26) * 2 - 1) * limit;
+    }
+
+    record Line(Connection connection, boolean hashes) implements Session {
         @Override
         public long count(List<Ask> asks) {
             asks.forEach(this::send);
@@ -101,8 +133,11 @@ final class Redis implements Contender {
             send(ask);
             for (Object each : (List<?>) connection.getOne()) {
                 List<?> row = (List<?>) each;
-                List<?> at = (List<?>) row.get(1);
-                found.accept(new Spot(new String((byte[]) row.get(0), UTF_8), (Double) at.get(1), (Double) at.get(0)));
+                Position at = row.get(1) instanceof List<?> pair
+                        ? new Position((Double) pair.get(1), (Double) pair.get(0))
+                        : position((Long) row.get(1));
+                String[] member = new String((byte[]) row.get(0), UTF_8).split(BEFORE_VALUE, 2);
+                found.accept(new Spot(member[0], at.lat(), at.lon(), member.length > 1 ? member[1] : ""));
             }
         }
 
@@ -118,7 +153,8 @@ final class Redis implements Contender {
         }
 
         private void add(Spot spot) {
-            connection.sendCommand(Command.GEOADD, KEY, "" + spot.lon(), "" + spot.lat(), spot.id());
+            String member = spot.value().isEmpty() ? spot.id() : spot.id() + BEFORE_VALUE + spot.value();
+            connection.sendCommand(Command.GEOADD, KEY, "" + spot.lon(), "" + spot.lat(), member);
         }
 
         /** Waits for the disks of the primary and of one replica, which is a majority. */
@@ -137,7 +173,7 @@ final class Redis implements Contender {
                     "FROMLONLAT",
                     "" + ask.centre().lon(),
                     "" + ask.centre().lat()));
-            words.addAll(List.of("BYRADIUS", "" + ask.radiusMeters(), "m", "WITHCOORD"));
+            words.addAll(List.of("BYRADIUS", "" + ask.radiusMeters(), "m", hashes ? "WITHHASH" : "WITHCOORD"));
             if (ask.limit() > 0) {
                 words.addAll(List.of("ASC", "COUNT", "" + ask.limit()));
             }

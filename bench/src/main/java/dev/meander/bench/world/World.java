@@ -6,6 +6,7 @@ import dev.meander.geo.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 
 /** Items in cities of Zipf sizes. Item {@code i} follows from the seed and {@code i}, the same on every machine. */
@@ -29,6 +30,7 @@ public final class World {
     private final long items;
     private final Layers layers;
     private final String tag;
+    private final boolean randomIds;
     private final List<City> cities = new ArrayList<>();
     private final long[] firsts;
 
@@ -39,6 +41,12 @@ public final class World {
 
     /** With {@code cityCount} 0, as many cities as can each have a downtown of a kilometre's radius. */
     public World(long seed, long items, int cityCount, Layers layers) {
+        this(seed, items, cityCount, layers, false);
+    }
+
+    /** With {@code randomIds}, ids are UUIDs that say nothing of an item's number or its neighbours. */
+    public World(long seed, long items, int cityCount, Layers layers, boolean randomIds) {
+        this.randomIds = randomIds;
         if (items < 1000 || items > MAX_ITEMS) {
             throw new IllegalArgumentException("--items must be from 1000 to " + MAX_ITEMS + ", not " + items);
         }
@@ -109,6 +117,10 @@ public final class World {
     }
 
     public String id(long item) {
+        if (randomIds) {
+            long high = Noise.of(~seed, ~item);
+            return new UUID(high, Noise.of(high, item)).toString();
+        }
         return tag + item;
     }
 

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlacesTest {
-    private final Places places = new Places(50_000);
+    private final Places places = new Places(50_000, true);
     private final Position centre = places.world.centres().getFirst();
     private final List<Spot> inside = LongStream.range(0, 50_000)
             .mapToObj(places::spot)
@@ -39,6 +39,15 @@ class PlacesTest {
         assertThat(places.judge(ask, inside.subList(1, 21), 0)).isPresent();
         assertThat(places.judge(ask, inside.subList(0, 19), 0)).isPresent();
         assertThat(places.judge(ask, inside.subList(0, 21), 0)).isPresent();
+    }
+
+    @Test
+    void valuesAreCheckedToo() {
+        List<Spot> bare = inside.stream()
+                .map(spot -> new Spot(spot.id(), spot.lat(), spot.lon()))
+                .toList();
+        assertThat(places.judge(new Ask(Places.MAIN, centre, 100, 0), bare, 0))
+                .hasValueSatisfying(problem -> assertThat(problem).contains("wrong value"));
     }
 
     private double meters(Spot spot) {
