@@ -125,5 +125,15 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
                 .check(CODE);
+        // Only the lock spins. No other class may so much as hold a thread, or a builder of them.
+        noClasses()
+                .that()
+                .resideInAnyPackage("dev.meander.server..", "dev.meander.raft..", "dev.meander.protocol..")
+                .and()
+                .doNotHaveSimpleName("SharedLock")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class)
+                .check(CODE);
     }
 }

@@ -1,6 +1,5 @@
 package dev.meander.index;
 
-import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -10,6 +9,7 @@ import dev.meander.protocol.ItemName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,14 +93,14 @@ final class World {
                 put(old.name().layer(), old.name().id(), random.nextBoolean() ? at : nudged, bytes);
             }
         }
-        Set<ItemName> names = new HashSet<>();
-        Set<ItemName> repeated = items.values().stream()
-                .map(Item::name)
-                .filter(name -> !names.add(name))
-                .collect(toSet());
-        items.values().stream()
-                .filter(item -> repeated.contains(item.name()))
-                .forEach(item -> ranges.at(item.key()).setMayRepeat(true));
+        // A range knows only of the names that it holds twice itself.
+        Map<GroundIndex, Set<ItemName>> names = new IdentityHashMap<>();
+        for (Item item : items.values()) {
+            GroundIndex range = ranges.at(item.key());
+            if (!names.computeIfAbsent(range, _ -> new HashSet<>()).add(item.name())) {
+                range.setMayRepeat(true);
+            }
+        }
     }
 
     /** Leaves one copy of each name, as when no move is under way. */

@@ -203,6 +203,8 @@ class DamageTest {
         }
         try (Driver driver = new Driver(copy, Driver.SMALL)) {
             if (driver.recovered.doubtfulTail()) {
+                assertThat(name).hasParentRaw(Path.of("data/log"));
+                model.checkRecoveryOfCutLog(driver);
                 detected++;
                 return;
             }
@@ -211,6 +213,8 @@ class DamageTest {
         } catch (DamagedDiskException expected) {
             detected++;
         } catch (IOException refused) {
+            // A file that is gone may be on a volume that is not mounted. One that is there but wrong is damaged.
+            assertThat(content).as("%s: %s", name, refused).isNull();
             detected++;
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(name + " with " + (content == null ? "no" : content.length) + " bytes", e);

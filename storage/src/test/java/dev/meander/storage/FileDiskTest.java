@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -51,7 +53,7 @@ class FileDiskTest {
         Model model = new Model(2);
         List<Long> synced = new ArrayList<>();
         List<List<String>> expected = new ArrayList<>();
-        List<List<String>> read = new ArrayList<>();
+        Map<Integer, List<String>> read = new TreeMap<>();
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             for (int i = 1; i <= 205; i++) {
                 driver.disk.append(model.batch(i == 203 ? 9 << 20 : i), () -> synced.add(driver.disk.syncedBatches()));
@@ -59,17 +61,18 @@ class FileDiskTest {
                     driver.disk.checkpoint(model.changes(500), () -> {});
                     expected.add(model.rows(Span.ALL));
                     List<String> rows = new ArrayList<>();
+                    int turn = expected.size() - 1;
                     driver.disk.read(
                             Span.ALL,
                             (key, name, value) -> rows.add(Model.describe(key, name, value)),
-                            reader -> read.add(rows),
+                            reader -> read.put(turn, rows),
                             Driver::damaged);
                 }
             }
             driver.runUntil(() -> synced.size() == 205 && read.size() == 20, Duration.ofSeconds(60));
         }
         assertThat(synced).isEqualTo(LongStream.rangeClosed(1, 205).boxed().toList());
-        assertThat(read).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(read.values()).containsExactlyElementsOf(expected);
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             model.checkRecovery(driver);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,7 @@ class LogReaderTest {
                 LogReader.Contents contents = MemoryLog.read(bytes);
                 assertThat(contents.doubtful()).isTrue();
                 assertThat(contents.end()).isEqualTo(lastGroup);
+                assertThat(contents.batches()).containsExactlyElementsOf(model.batches.subList(0, 3));
             }
             bytes[bit / 8] ^= (byte) (1 << bit % 8);
         }
@@ -57,6 +59,15 @@ class LogReaderTest {
         for (int length = 0; length <= end * Sector.BYTES; length++) {
             byte[] cut = Arrays.copyOf(Arrays.copyOf(whole, length), whole.length);
             assertThat(MemoryLog.read(cut).doubtful()).isTrue();
+        }
+    }
+
+    @Test
+    void aLogThatStopsAtAnySyncedOffsetIsRefused() {
+        byte[] whole = log.copy();
+        for (int length = 0; length <= end * Sector.BYTES; length++) {
+            byte[] cut = Arrays.copyOf(whole, length);
+            assertThrows(NoSuchFileException.class, () -> MemoryLog.read(cut));
         }
     }
 

@@ -90,10 +90,17 @@ final class Model {
     }
 
     void checkRecovery(Driver driver) {
-        assertThat(driver.recovered.batches()).containsExactlyElementsOf(batches);
+        assertThat(driver.recovered.batches()).hasSameSizeAs(batches);
+        checkRecoveryOfCutLog(driver);
+    }
+
+    /** The last batches may be missing, and nothing else. */
+    void checkRecoveryOfCutLog(Driver driver) {
+        int kept = driver.recovered.batches().size();
+        assertThat(driver.recovered.batches()).containsExactlyElementsOf(batches.subList(0, kept));
         assertThat(driver.recovered.records().keySet()).isEqualTo(records.keySet());
         assertThat(driver.recovered.records().values()).containsExactlyElementsOf(records.values());
-        assertThat(driver.disk.syncedBatches()).isEqualTo(batchCount);
+        assertThat(driver.disk.syncedBatches()).isEqualTo(batchCount - (batches.size() - kept));
         assertThat(driver.read(Span.ALL)).isEqualTo(rows(Span.ALL));
     }
 

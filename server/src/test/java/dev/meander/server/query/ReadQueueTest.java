@@ -50,9 +50,11 @@ class ReadQueueTest {
 
     @Test
     void aBacklogIsBorneAsABurstButNotOnceItStands() {
-        submit(4000);
+        submit(3900);
+        host.now += 100_000_000;
+        assertThat(queue.hasRoomForLargeAnswer(host.now)).as("during a burst").isTrue();
         host.pass();
-        assertThat(host.refusals).as("of a burst of 400 ms").isZero();
+        assertThat(host.refusals).as("of a burst of 490 ms").isZero();
         assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
 
         submit(800);
