@@ -87,6 +87,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public int machineCores() {
+        return ThisMachine.CORES;
+    }
+
+    @Override
     public long wallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;

@@ -175,7 +175,7 @@ final class Balancer {
             growOnLeast(loosest, territories::excess);
             if (mine.get(hottest).work() > 0) {
                 growOnLeast(hottest, territories::excess);
-                growOnLeast(hottest, site -> site.calmWork + site.surgeWork);
+                growOnLeast(hottest, site -> (site.calmWork + site.surgeWork) / site.scale);
             }
         }
 

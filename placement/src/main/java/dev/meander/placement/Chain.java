@@ -2,11 +2,12 @@ package dev.meander.placement;
 
 import dev.meander.protocol.RangeKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Lays ranges that are still nearly empty out along the curve. Each copy is cut into equal stretches, and each copy's
- * cuts are a third of a stretch further on than the last one's. The balancer is good at bending borders, but slow to
+ * Lays ranges that are still nearly empty out along the curve. Each copy is cut into stretches, one for each
+ * server's share, and each copy's cuts are a third of a stretch further on than the last one's. The balancer is good at bending borders, but slow to
  * draw a whole map.
  */
 final class Chain {
@@ -19,26 +20,47 @@ final class Chain {
     /** Among a thousand servers one is always silent. Its stretch goes to the next until it is back. */
     private static final double MOST_ABSENT = 0.05;
 
+    private static final double ROUNDING = 1e-9;
+
     private final Sites sites;
     private final Territories territories;
     private final RangeKind kind;
     private final List<List<Site>> lanes = new ArrayList<>();
+    /** For each lane, where its servers' stretches end, in mean stretches. */
+    private final List<double[]> ends = new ArrayList<>();
+
     private double passed;
 
     Chain(Sites sites, Territories territories, RangeKind kind) {
         this.sites = sites;
         this.territories = territories;
         this.kind = kind;
-        List<Site> staying = sites.staying;
-        List<List<Site>> zones = Sites.byZone(staying);
-        for (int lane = 0; lane < Policy.COPIES; lane++) {
-            lanes.add(
-                    zones.size() == Policy.COPIES
-                            ? zones.get(lane)
-                            : staying.subList(
-                                    lane * staying.size() / Policy.COPIES,
-                                    (lane + 1) * staying.size() / Policy.COPIES));
+        List<List<Site>> zones = Sites.byZone(sites.staying);
+        lanes.addAll(zones.size() == Policy.COPIES ? zones : thirds());
+        for (List<Site> lane : lanes) {
+            double mean =
+                    lane.stream().mapToDouble(site -> site.share).average().orElse(1);
+            double[] lengths =
+                    lane.stream().mapToDouble(site -> site.share / mean).toArray();
+            for (int i = 1; i < lengths.length; i++) {
+                lengths[i] += lengths[i - 1];
+            }
+            ends.add(lengths);
         }
+    }
+
+    /** Servers that hold about one copy between them. Those of a machine stay together. */
+    private List<List<Site>> thirds() {
+        List<List<Site>> thirds = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        double shares = 0;
+        for (List<Site> machine : Sites.byMachine(sites.staying)) {
+            for (Site site : machine) {
+                shares += site.share;
+                thirds.get(Math.clamp((int) (shares - ROUNDING), 0, Policy.COPIES - 1))
+                        .add(site);
+            }
+        }
+        return thirds;
     }
 
     /** Whether it has so many servers that three could not send them all their ranges in peace. */
@@ -54,8 +76,8 @@ final class Chain {
     boolean hasEnoughServers() {
         return sites.staying.size() > Policy.COPIES
                 && lanes.stream()
-                        .allMatch(lane ->
-                                lane.stream().filter(site -> !site.accepts()).count() <= MOST_ABSENT * lane.size());
+                        .allMatch(lane -> !lane.isEmpty()
+                                && lane.stream().filter(site -> !site.accepts()).count() <= MOST_ABSENT * lane.size());
     }
 
     /** Whether the pieces, all cut, are too far from even for the balancer. */
@@ -67,8 +89,10 @@ final class Chain {
                 .mapToDouble(piece -> piece.size)
                 .max()
                 .orElse(0);
-        double worst =
-                sites.staying.stream().mapToDouble(territories::excess).max().orElse(0);
+        double worst = sites.staying.stream()
+                .mapToDouble(site -> territories.excess(site) * site.scale)
+                .max()
+                .orElse(0);
         return worst >= LOPSIDED + largest / territories.unit();
     }
 
@@ -83,7 +107,9 @@ final class Chain {
         passed += piece.size;
         List<Site> goal = new ArrayList<>();
         for (List<Site> lane : lanes) {
-            int place = (int) (along * lane.size() + (double) goal.size() / Policy.COPIES);
+            double position = (along * lane.size() + (double) goal.size() / Policy.COPIES) % lane.size();
+            int found = Arrays.binarySearch(ends.get(goal.size()), position);
+            int place = found >= 0 ? found + 1 : -found - 1;
             while (!lane.get(place % lane.size()).accepts()) {
                 place++;
             }

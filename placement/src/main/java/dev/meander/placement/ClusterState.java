@@ -1,5 +1,6 @@
 package dev.meander.placement;
 
+import dev.meander.wire.Hardware;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeLoad;
@@ -23,7 +24,16 @@ public record ClusterState(
         @Nullable Forecast forecast) {
 
     /** A server is up when it reports and has confirmed its disk. */
-    public record ServerState(Server server, boolean up, boolean hasRoom, long silentMillis) {}
+    public record ServerState(Server server, boolean up, boolean hasRoom, long silentMillis, Hardware hardware) {
+        /** One whose hardware is not known. */
+        public ServerState(Server server, boolean up, boolean hasRoom, long silentMillis) {
+            this(server, up, hasRoom, silentMillis, Hardware.getDefaultInstance());
+        }
+
+        public ServerState withoutRoom() {
+            return new ServerState(server, up, false, silentMillis, hardware);
+        }
+    }
 
     /**
      * A range and its traffic.

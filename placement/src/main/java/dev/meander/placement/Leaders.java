@@ -43,7 +43,7 @@ final class Leaders {
         loads = new double[sites.all.size()];
         for (Site site : sites.all) {
             led.add(new ArrayList<>());
-            loads[site.index] = 3 * Math.max(0, (site.calmWork + site.surgeWork) / workUnit - OVERWORKED);
+            loads[site.index] = 3 * Math.max(0, (site.calmWork + site.surgeWork) / workUnit - OVERWORKED * site.scale);
         }
     }
 
@@ -66,12 +66,16 @@ final class Leaders {
         return piece.kind == RangeKind.HOME ? bySize : bySize / 2 + 4 * piece.traffic.leaderWork() / workUnit;
     }
 
+    /** For what the server can carry. */
+    private double load(Site site) {
+        return loads[site.index] / site.scale;
+    }
+
     List<Site> givers() {
         enough = Arrays.stream(loads).sum() / Math.max(1, sites.staying.size()) + BAND;
         return sites.staying.stream()
-                .filter(site ->
-                        loads[site.index] > enough && !led.get(site.index).isEmpty())
-                .sorted(Comparator.comparingDouble(site -> -loads[site.index]))
+                .filter(site -> load(site) > enough && !led.get(site.index).isEmpty())
+                .sorted(Comparator.comparingDouble(site -> -load(site)))
                 .limit(GIVERS)
                 .toList();
     }
@@ -79,7 +83,7 @@ final class Leaders {
     void relieve(Site giver) {
         led.get(giver.index).sort(Comparator.comparingDouble(piece -> -weight(piece)));
         int handed = 0;
-        while (handed < HANDOVERS_PER_GIVER && loads[giver.index] > enough - BAND / 2 && handOver(giver)) {
+        while (handed < HANDOVERS_PER_GIVER && load(giver) > enough - BAND / 2 && handOver(giver)) {
             handed++;
         }
     }
@@ -127,7 +131,7 @@ final class Leaders {
     }
 
     private double squareChange(Site site, double gain) {
-        return gain * (2 * loads[site.index] + gain);
+        return gain * (2 * loads[site.index] + gain) / site.scale;
     }
 
     private void order(Site end, Handover last, Map<Site, Handover> reached) {

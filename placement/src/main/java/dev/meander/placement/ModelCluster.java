@@ -8,6 +8,7 @@ import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Hardware;
 import dev.meander.wire.Members;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
@@ -74,6 +75,7 @@ public final class ModelCluster {
     private double itemsPerCell;
     private @Nullable Forecast forecast;
     private Memory memory = Memory.NONE;
+    private Machines machines = new Machines(List.of());
     private long rounds;
     private long lastId;
     private long itemsCopied;
@@ -96,6 +98,18 @@ public final class ModelCluster {
 
     public void changeServer(long id, UnaryOperator<ServerState> change) {
         servers.computeIfPresent(id, (key, state) -> change.apply(state));
+    }
+
+    /** Puts the server on a machine, all of whose cores it may use. Machines count from 1. */
+    public void install(long id, int machine, int cores) {
+        Hardware hardware = Hardware.newBuilder()
+                .setMachine(machine)
+                .setMachineCores(cores)
+                .setCores(cores)
+                .build();
+        changeServer(
+                id,
+                state -> new ServerState(state.server(), state.up(), state.hasRoom(), state.silentMillis(), hardware));
     }
 
     public Collection<ServerState> servers() {
@@ -147,6 +161,12 @@ public final class ModelCluster {
                     .setItems(Math.round(points * itemsPerCell))
                     .build();
         }
+        ServerState leader = servers.get(range.leader);
+        float hot = (float) policy.onCores(leader == null ? 0 : machines.cores(leader.hardware()))
+                .hotReadMicros();
+        if (range.load.getHotReadMicros() != hot) {
+            range.load = range.load.toBuilder().setHotReadMicros(hot).build();
+        }
         return range.load;
     }
 
@@ -162,6 +182,7 @@ public final class ModelCluster {
 
     public Plan round() {
         rounds++;
+        machines = new Machines(List.copyOf(servers.values()));
         List.copyOf(ranges.values()).forEach(this::splitItself);
         Plan plan = Planner.plan(state(), policy, memory);
         memory = plan.memory();

@@ -104,7 +104,7 @@ final class Moves {
     }
 
     /**
-     * The dead first, then one that shares its zone, and the leader last. In a surge the leader has the most to gain,
+     * The dead first, then one that shares its zone or machine, and the leader last. In a surge the leader has the most to gain,
      * so it goes as soon as it can hand over to a server that stays.
      */
     private static @Nullable Site toRemove(Piece piece) {
@@ -112,7 +112,7 @@ final class Moves {
         return piece.now.stream()
                 .filter(site -> !piece.goal.contains(site))
                 .max(Comparator.comparing(Site::silent)
-                        .thenComparingInt(site -> site.zoneMates(piece.now, site))
+                        .thenComparingInt(site -> site.crowding(piece.now, site))
                         .thenComparing(site -> (site.id == piece.state.leader()) == leaderFirst))
                 .orElse(null);
     }
@@ -120,7 +120,7 @@ final class Moves {
     private static @Nullable Site toAdd(Piece piece, @Nullable Site remove) {
         return piece.goal.stream()
                 .filter(site -> !piece.now.contains(site))
-                .min(Comparator.comparingInt(site -> site.zoneMates(piece.now, remove == null ? site : remove)))
+                .min(Comparator.comparingInt(site -> site.crowding(piece.now, remove == null ? site : remove)))
                 .orElse(null);
     }
 

@@ -135,8 +135,8 @@ public final class Planner {
                 .start()
                 .equals(pieces.isEmpty() ? Key.FIRST : pieces.getLast().span.end());
         pieces.add(piece);
-        sites.recentWork +=
-                Policy.COPIES * Math.max(range.lasting().work(), range.usual().work());
+        sites.recent =
+                sites.recent.plus(range.lasting().work() > range.usual().work() ? range.lasting() : range.usual());
         reshaping |= piece.stored > 1 && range.load().getItems() > 1;
         List<Site> goal = piece.now;
         List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
@@ -164,7 +164,7 @@ public final class Planner {
         steps.each(() -> ground.pieces, 0.3, piece -> {
             double explained = Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit());
             ground.weigh(piece, explained * sites.workUnit());
-            int ways = Splits.waysForSurge(piece, sites);
+            int ways = Splits.waysForSurge(piece, sites, policy);
             if (ways > 1 && !piece.busy) {
                 orders.add(
                         piece, piece.order().setSplit(Order.Split.newBuilder().setWays(ways)));

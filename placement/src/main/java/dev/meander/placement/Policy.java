@@ -28,9 +28,36 @@ public record Policy(
 
     static final int HOME_ITEMS_FACTOR = 4;
 
+    /**
+     * What each spare core adds to a limit of searches, in configured limits. By default that fills half of the core. The
+     * configured limits are far lower because their core also has to keep up with the writes.
+     */
+    private static final double LIMITS_PER_SPARE_CORE = 2;
+
     /** Size as a share of the size at which the range splits. */
     public double fullness(RangeKind kind, double items, double bytes) {
         return Math.max(items / maxItems / (kind == RangeKind.HOME ? HOME_ITEMS_FACTOR : 1), bytes / maxBytes);
+    }
+
+    /**
+     * For a server of so many cores. They all search one range at once, so a split for searches helps only when the
+     * server is short. One range's writes are applied by one thread, so their limit stays.
+     */
+    public Policy onCores(double cores) {
+        return with(hotWrites, hotReadMicros + spareReadMicros(cores), busyMicros);
+    }
+
+    /** The searches of one range, over all its replicas, that servers of so many cores carry on their spare ones. */
+    double spareReadMicros(double cores) {
+        return hotReadMicros * LIMITS_PER_SPARE_CORE * Machines.spare(cores);
+    }
+
+    /** The work of this mix at which a server of so many cores is busy: with its writes or with its searches. */
+    double busyMicros(double cores, Traffic mix) {
+        double writing = mix.work() == 0 ? 1 : new Traffic(mix.writes(), 0).work() / mix.work();
+        double applyThreads = Math.max(1, cores / 2);
+        double searchers = 1 + LIMITS_PER_SPARE_CORE * Machines.spare(cores);
+        return busyMicros * Math.min(applyThreads / writing, searchers);
     }
 
     /** For servers that can do this share of a fast one's work. */
@@ -50,7 +77,9 @@ public record Policy(
 
     /** Load as a share of the load at which the range splits. Its leader may know better. */
     public double heat(RangeLoad load) {
-        return Math.max(load.getHeat(), heat(load.getWrites(), load.getReadMicros() - load.getRepeatedMicros()));
+        double reads =
+                (load.getReadMicros() - load.getRepeatedMicros()) / Math.max(hotReadMicros, load.getHotReadMicros());
+        return Math.max(load.getHeat(), heat(load.getWrites(), 0) + reads);
     }
 
     public double heat(double writes, double readMicros) {

@@ -1,23 +1,37 @@
 package dev.meander.placement;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives every range a goal of three servers that stay, in as many zones as there are. */
+/** Gives every range a goal of three servers that stay, in as many zones as there are, and then on as many machines. */
 final class Repair {
     /** How much fuller a server may be, in mean servers, and still be chosen because it holds the range before. */
     private static final double NEIGHBOUR_BONUS = 0.25;
+
+    /** More than any imbalance. */
+    private static final double CROWDING_COST = 1e6;
 
     private final Sites sites;
     private final Policy policy;
     private final Territories territories;
     private final int accepting;
+    /** Summed over a group's three servers: what too few zones or machines force on it. */
+    private final int leastCrowding;
 
     Repair(Sites sites, Policy policy, Territories territories) {
         this.sites = sites;
         this.policy = policy;
         this.territories = territories;
         accepting = sites.acceptingByZone.stream().mapToInt(List::size).sum();
+        leastCrowding = 2
+                * (Site.ZONE_CROWDING * pairsSharing(sites.acceptingByZone.size())
+                        + pairsSharing(sites.acceptingMachines));
+    }
+
+    /** Of three servers that are spread over so many places. */
+    private static int pairsSharing(int places) {
+        return places <= 1 ? 3 : places == 2 ? 1 : 0;
     }
 
     /** Returns the estimated cost in microseconds. */
@@ -31,7 +45,7 @@ final class Repair {
             }
         }
         while (piece.goal.size() > Policy.COPIES) {
-            territories.take(piece, mostCrowded(piece));
+            territories.take(piece, byCrowding(piece).getFirst());
         }
         while (piece.goal.size() < Policy.COPIES) {
             Site best = best(piece);
@@ -52,11 +66,9 @@ final class Repair {
             if (!site.keeps(piece.kind)) {
                 return false;
             }
-            crowding += site.zoneMates(group, site);
+            crowding += site.crowding(group, site);
         }
-        // With two zones, one pair has to share.
-        int zones = sites.acceptingByZone.size();
-        return group.size() == Policy.COPIES && (zones <= 1 || crowding <= (zones == 2 ? 2 : 0));
+        return group.size() == Policy.COPIES && crowding <= leastCrowding;
     }
 
     private void replace(Piece piece, Site old) {
@@ -69,34 +81,26 @@ final class Repair {
         }
     }
 
+    /** Of two servers that share a machine, only one may have somewhere better to go, so each is tried. */
     private void spread(Piece piece) {
-        if (piece.goal.isEmpty()) {
-            return;
-        }
-        Site crowded = mostCrowded(piece);
-        int mates = crowded.zoneMates(piece.goal, crowded);
-        if (mates > 0) {
-            territories.take(piece, crowded);
-            Site best = best(piece);
-            territories.give(piece, best != null && best.zoneMates(piece.goal, best) < mates ? best : crowded);
+        for (Site crowded : byCrowding(piece)) {
+            int crowding = crowded.crowding(piece.goal, crowded);
+            if (crowding > 0) {
+                territories.take(piece, crowded);
+                Site best = best(piece);
+                territories.give(piece, best != null && best.crowding(piece.goal, best) < crowding ? best : crowded);
+            }
         }
     }
 
-    /** Among equals, not the leader: removing it costs a handover. */
-    private Site mostCrowded(Piece piece) {
-        Site worst = piece.goal.getFirst();
-        double most = Double.NEGATIVE_INFINITY;
-        for (Site site : piece.goal) {
-            double score = (site.keeps(piece.kind) ? 0 : 100)
-                    + 10 * site.zoneMates(piece.goal, site)
-                    + (piece.now.contains(site) ? 0 : 2)
-                    + (site.id == piece.state.leader() ? 0 : 1);
-            if (score > most) {
-                most = score;
-                worst = site;
-            }
-        }
-        return worst;
+    /** The most crowded first. Among equals the leader is last: removing it costs a handover. */
+    private static List<Site> byCrowding(Piece piece) {
+        return piece.goal.stream()
+                .sorted(Comparator.comparing((Site site) -> site.keeps(piece.kind))
+                        .thenComparingInt(site -> -site.crowding(piece.goal, site))
+                        .thenComparing(piece.now::contains)
+                        .thenComparing(site -> site.id == piece.state.leader()))
+                .toList();
     }
 
     private @Nullable Site best(Piece piece) {
@@ -104,10 +108,12 @@ final class Repair {
         Site best = null;
         double least = Double.POSITIVE_INFINITY;
         for (List<Site> zone : sites.acceptingByZone) {
-            double crowding = 1e9 * zone.getFirst().zoneMates(piece.goal, sites.get(0));
-            for (int i = 0; i < zone.size() && crowding - 1e8 < least; i++) {
+            int zoneMates = zone.getFirst().crowding(piece.goal, sites.get(0)) / Site.ZONE_CROWDING;
+            for (int i = 0; i < zone.size() && CROWDING_COST * (zoneMates * Site.ZONE_CROWDING - 0.5) < least; i++) {
                 Site site = zone.get(i);
-                double cost = crowding + territories.excess(site) - (before.contains(site) ? NEIGHBOUR_BONUS : 0);
+                double cost = CROWDING_COST * site.crowding(piece.goal, sites.get(0))
+                        + territories.excess(site)
+                        - (before.contains(site) ? NEIGHBOUR_BONUS : 0);
                 if (cost < least && !piece.goal.contains(site)) {
                     least = cost;
                     best = site;

@@ -59,18 +59,19 @@ final class Score {
         copyPrice = COPY_PRICE / (ground ? unit : Math.max(1, unit * territories.stored()));
     }
 
-    /** The cost of a server's imbalance, were it to gain this much size and work. */
+    /** The cost of a server's imbalance, were it to gain this much size and work. A large one counts as several. */
     double imbalance(Site site, double size, double calmWork, double surgeWork) {
-        double excess = territories.excess(site) + size / unit;
+        double excess = territories.excess(site) + size / (unit * site.scale);
         double cost = SIZE_WEIGHT * beyond(Math.abs(excess), SIZE_BAND) + FULL_WEIGHT * beyond(excess, FULL_BAND);
         if (ground) {
             double calm = site.calmWork + calmWork - calmTotal * site.share;
             double surge = site.surgeWork + surgeWork - surgeTotal * site.share;
-            cost += CALM_WEIGHT * beyond(calm / workUnit, CALM_BAND)
-                    + SURGE_WEIGHT * beyond(surge / workUnit, SURGE_BAND)
-                    + BUSY_WEIGHT * beyond((calm + surge) / workUnit, BUSY_BAND);
+            double ownUnit = workUnit * site.scale;
+            cost += CALM_WEIGHT * beyond(calm / ownUnit, CALM_BAND)
+                    + SURGE_WEIGHT * beyond(surge / ownUnit, SURGE_BAND)
+                    + BUSY_WEIGHT * beyond((calm + surge) / ownUnit, BUSY_BAND);
         }
-        return cost;
+        return cost * site.scale;
     }
 
     private static double beyond(double value, double band) {

@@ -15,14 +15,24 @@ final class Site {
         LOST
     }
 
+    /** A shared zone counts for more than any number of shared machines in a group. */
+    static final int ZONE_CROWDING = 10;
+
     final int index;
     final long id;
     /** A server without a zone is a zone of its own. */
     final int zone;
 
+    /** 0 until it has reported, and then it is taken to share with none. */
+    final int machine;
+
     final Standing standing;
     /** It is kept for the control range alone. */
     final boolean reserved;
+    /** Its part of its machine. */
+    double cores;
+    /** What it can carry, in mean servers. */
+    double scale = 1;
     /** Its fair part of one copy of everything. All shares add up to the number of copies. */
     double share;
     /** Microseconds a second, on the replicas that it is meant to hold. */
@@ -30,11 +40,12 @@ final class Site {
     /** The same for ranges in a surge, which are kept apart so that a surge moves them and not the cold ground. */
     double surgeWork;
 
-    Site(int index, long id, int zone, Standing standing, boolean reserved) {
+    Site(int index, long id, int zone, int machine, Standing standing, boolean reserved) {
         this.reserved = reserved;
         this.index = index;
         this.id = id;
         this.zone = zone;
+        this.machine = machine;
         this.standing = standing;
     }
 
@@ -55,20 +66,21 @@ final class Site {
         return standing == Standing.AWAY || standing == Standing.LOST;
     }
 
-    /** How many of the group, leaving out {@code except}, are in this server's zone. */
-    int zoneMates(List<Site> group, Site except) {
-        int mates = 0;
+    /** How much of the group, leaving out {@code except}, would fail with this server's zone or its machine. */
+    int crowding(List<Site> group, Site except) {
+        int crowding = 0;
         for (int i = 0; i < group.size(); i++) {
             Site other = group.get(i);
-            if (other != except && other.zone == zone) {
-                mates++;
+            if (other != except) {
+                crowding +=
+                        (other.zone == zone ? ZONE_CROWDING : 0) + (machine != 0 && other.machine == machine ? 1 : 0);
             }
         }
-        return mates;
+        return crowding;
     }
 
-    /** Whether this server can take the place of {@code old} without crowding the group into fewer zones. */
+    /** Whether this server can take the place of {@code old} without crowding the group into fewer zones or machines. */
     boolean canReplace(Site old, List<Site> group) {
-        return accepts() && !group.contains(this) && zoneMates(group, old) <= old.zoneMates(group, old);
+        return accepts() && !group.contains(this) && crowding(group, old) <= old.crowding(group, old);
     }
 }

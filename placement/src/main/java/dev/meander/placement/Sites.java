@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The servers of one round: what each may be used for, and its fair share. */
@@ -29,17 +30,22 @@ final class Sites {
     /** Those that take new replicas, zone by zone. */
     final List<List<Site>> acceptingByZone;
 
-    /** Of all replicas lately, in microseconds a second. */
-    double recentWork;
+    /** The machines that those run on. */
+    final int acceptingMachines;
+
+    /** Of all ranges lately. */
+    Traffic recent = Traffic.NONE;
 
     private final Map<Long, Site> byId = new HashMap<>();
     private final Site stranger;
-    private final double busyMicros;
+    private final Policy policy;
+    private final double meanCapacity;
 
     Sites(ClusterState cluster, Policy policy, Patience patience) {
         List<ServerState> servers = cluster.servers();
         Set<Long> planners = listed(servers) < LEAST_TO_RESERVE ? Set.of() : controlVoters(cluster.ranges());
-        busyMicros = policy.busyMicros();
+        this.policy = policy;
+        Machines machines = new Machines(servers);
         Map<String, List<ServerState>> zones = new LinkedHashMap<>();
         servers.stream()
                 .sorted(Comparator.comparing(
@@ -54,18 +60,33 @@ final class Sites {
                     members.getFirst().server().getZone().isEmpty() || listed(members) >= LEAST_ZONE_TO_RESERVE;
             for (ServerState state : members) {
                 long id = state.server().getId();
-                Site site =
-                        new Site(all.size(), id, zone, standing(state, patience), canSpare && planners.contains(id));
+                Site site = new Site(
+                        all.size(),
+                        id,
+                        zone,
+                        state.hardware().getMachine(),
+                        standing(state, patience),
+                        canSpare && planners.contains(id));
+                site.cores = machines.cores(state.hardware());
                 all.add(site);
                 byId.put(site.id, site);
             }
             zone++;
         }
-        stranger = new Site(all.size(), 0, zone, Standing.AWAY, false);
+        stranger = new Site(all.size(), 0, zone, 0, Standing.AWAY, false);
         staying = all.stream().filter(Site::stays).toList();
-        acceptingByZone = byZone(all.stream().filter(Site::accepts).toList());
+        List<Site> accepting = all.stream().filter(Site::accepts).toList();
+        acceptingByZone = byZone(accepting);
+        acceptingMachines = byMachine(accepting).size();
+        // One that has not reported counts as a mean server.
+        List<Site> known = staying.stream().filter(site -> site.cores > 0).toList();
+        meanCapacity = known.stream()
+                .mapToDouble(site -> Machines.capacity(site.cores))
+                .average()
+                .orElse(1);
+        known.forEach(site -> site.scale = Machines.capacity(site.cores) / meanCapacity);
         all.add(stranger);
-        divideShares();
+        Shares.divide(staying);
     }
 
     /** A node that the roster does not list counts as away, which leaves its ranges alone. */
@@ -75,7 +96,7 @@ final class Sites {
 
     /** The work of a mean server, or of a busy one if that is more. */
     double workUnit() {
-        return Math.max(busyMicros, recentWork / Math.max(1, staying.size()));
+        return Math.max(policy.busyMicros(meanCapacity, recent), recent.totalWork() / Math.max(1, staying.size()));
     }
 
     /** Changes when a server comes, goes or comes back from the dead. */
@@ -117,24 +138,16 @@ final class Sites {
     }
 
     static List<List<Site>> byZone(List<Site> sites) {
-        Map<Integer, List<Site>> zones = new LinkedHashMap<>();
-        sites.forEach(site ->
-                zones.computeIfAbsent(site.zone, zone -> new ArrayList<>()).add(site));
-        return List.copyOf(zones.values());
+        return grouped(sites, site -> site.zone);
     }
 
-    /** Equal shares, but for zones so large that they would have to hold more copies than a zone may. */
-    private void divideShares() {
-        List<List<Site>> zones = new ArrayList<>(byZone(staying));
-        zones.sort(Comparator.comparingInt(zone -> -zone.size()));
-        double mostPerZone = Math.max(1, Policy.COPIES + 1 - zones.size());
-        double copies = Math.min(Policy.COPIES, staying.size());
-        int left = staying.size();
-        for (List<Site> zone : zones) {
-            double held = Math.min(mostPerZone, copies * zone.size() / left);
-            zone.forEach(site -> site.share = held / zone.size());
-            copies -= held;
-            left -= zone.size();
-        }
+    static List<List<Site>> byMachine(List<Site> sites) {
+        return grouped(sites, site -> site.machine == 0 ? site : site.machine);
+    }
+
+    private static List<List<Site>> grouped(List<Site> sites, Function<Site, Object> place) {
+        return List.copyOf(sites.stream()
+                .collect(Collectors.groupingBy(place, LinkedHashMap::new, Collectors.toList()))
+                .values());
     }
 }

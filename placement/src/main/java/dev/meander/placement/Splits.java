@@ -48,9 +48,19 @@ final class Splits {
                 && parts(widestHome, this.servers) == 1;
     }
 
-    /** A range that is not hot by its own measure may still be too large a part of a server's work to be placed. */
-    static int waysForSurge(Piece piece, Sites sites) {
-        double surge = piece.surgeWork / sites.workUnit();
+    /**
+     * A range that is not hot by its leader's measure may still be too large a part of a server's work to be placed.
+     * Searches that the spare cores of its smallest server can carry are no part of that.
+     */
+    static int waysForSurge(Piece piece, Sites sites, Policy policy) {
+        double cores = Double.POSITIVE_INFINITY;
+        double scale = Double.POSITIVE_INFINITY;
+        for (Site site : piece.now) {
+            cores = Math.min(cores, site.cores);
+            scale = Math.min(scale, site.scale);
+        }
+        double carried = Math.min(piece.traffic.readMicros(), policy.spareReadMicros(cores)) / Policy.COPIES;
+        double surge = (piece.surgeWork - carried) / (scale * sites.workUnit());
         boolean tooLarge = surge > 2 * SURGE_PART && piece.state.divisible() && sites.staying.size() > Policy.COPIES;
         return tooLarge && !piece.isNew() ? (int) Math.ceil(surge / SURGE_PART) : 1;
     }

@@ -111,8 +111,8 @@ final class Territories {
         return Math.max(leastUnit, total * Policy.COPIES / Math.max(Policy.COPIES, sites.staying.size()));
     }
 
-    /** How far the server is above its fair share, in units. */
+    /** How far the server is above its fair share, in units scaled to what it can carry. */
     double excess(Site site) {
-        return (sizes[site.index] - total * site.share) / unit();
+        return (sizes[site.index] - total * site.share) / (unit() * site.scale);
     }
 }

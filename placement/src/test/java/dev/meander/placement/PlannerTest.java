@@ -23,6 +23,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
@@ -428,6 +429,98 @@ class PlannerTest {
                         .setReadMicros((float) (share * 5e6))
                         .build()
                 : RangeLoad.getDefaultInstance();
+    }
+
+    /** A digit for each server: its machine, and that machine's cores. */
+    private static ModelCluster grownOn(String zones, String machines, String cores) {
+        ModelCluster cluster = grown(zones);
+        install(cluster, machines, cores);
+        rest(cluster);
+        return cluster;
+    }
+
+    private static void install(ModelCluster cluster, String machines, String cores) {
+        for (int i = 0; i < machines.length(); i++) {
+            cluster.install(i + 1, machines.charAt(i), cores.charAt(i) - '0');
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "------, 112233, 3, 3",
+        "aaaaaaa, 1111223, 1, 3",
+        "aabbcc, 112233, 3, 3",
+        "abbc, 1123, 3, 3",
+        "aaaaaa, 111222, 1, 2",
+        "abcabc, 111111, 3, 1",
+        "abccc, 11234, 3, 2"
+    })
+    void replicasGoToAsManyMachinesAsTheZonesAllow(String zones, String machines, long inZones, long onMachines) {
+        ModelCluster cluster = grownOn(zones, machines, "8".repeat(zones.length()));
+        assertThat(cluster.ranges(Span.ALL)).allSatisfy(range -> {
+            assertThat(range.nodes()).hasSize(3).doesNotHaveDuplicates();
+            assertThat(zonesOf(machines, range)).isEqualTo(onMachines);
+            assertThat(zonesOf(zones, range)).isEqualTo(zones.startsWith("-") ? 1 : inZones);
+        });
+        assertThat(cluster.round().orders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "abcabcabc, 123456789, 222444888, 222444888",
+        "---------, 123456789, 222444888, 222444888",
+        "abcabcabc, 123123456, 888888888, 444444888",
+        "abcabcabc, 111111111, 888888888, 111111111"
+    })
+    void itemsFollowTheCoresThatEachServerHasOfItsMachine(String zones, String machines, String cores, String parts) {
+        Map<Long, Double> items = items(grownOn(zones, machines, cores));
+        double allParts = parts.chars().map(part -> part - '0').sum();
+        assertThat(items).hasSize(zones.length()).allSatisfy((node, held) -> {
+            double fair = 3 * ITEMS * (parts.charAt(node.intValue() - 1) - '0') / allParts;
+            assertThat(held / fair).isBetween(0.75, 1.2);
+        });
+    }
+
+    @Test
+    void theLargestOfThreeServersLeadsMost() {
+        ModelCluster cluster = grownOn("abc", "123", "228");
+        List<Range> ground = cluster.ranges(Span.GROUND);
+        double led = ground.stream().filter(range -> range.leader() == 3).count();
+        // Its share is two thirds. The others stop handing over at 40% above their sixths.
+        assertThat(led / ground.size()).isBetween(0.5, 0.8);
+    }
+
+    @Test
+    void anImportIsLaidOutByCoresAndOnSeparateMachines() {
+        String machines = "1122334567";
+        ModelCluster cluster = started(POLICY, "-".repeat(10));
+        install(cluster, machines, "4444448888");
+        cluster.setForecast(new Forecast(CELLS, ITEMS, 0, POLICY));
+        cluster.settle(ROUNDS);
+        cluster.setItems(ITEMS);
+        assertThat(cluster.ranges(Span.ALL))
+                .allSatisfy(range -> assertThat(zonesOf(machines, range)).isEqualTo(3));
+        assertThat(items(cluster))
+                .hasSize(10)
+                .allSatisfy((node, held) -> assertThat(held / (3.0 * ITEMS * (node <= 6 ? 2 : 8) / 44))
+                        .isBetween(0.7, 1.2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2e6, false", "8, 2e6, true", "8, 12e6, false"})
+    void searchesOfACrowdFitWhereTheyAreUntilItsServersAreShort(String cores, double readMicros, boolean fits) {
+        ModelCluster cluster = grownOn("abcabcabc", "123456789", cores.repeat(9));
+        int ranges = cluster.ranges(Span.GROUND).size();
+        long[] crowd = Arrays.copyOfRange(CELLS, 7000, 7100);
+        cluster.setTraffic(span -> RangeLoad.newBuilder()
+                .setReadMicros((float) (readMicros * Forecast.count(crowd, span) / crowd.length))
+                .build());
+        rest(cluster);
+        Span stadium = new Span(new Key(crowd[0], 0), new Key(crowd[crowd.length - 1], 0));
+        assertThat(cluster.ranges(Span.GROUND).size() == ranges).as("unsplit").isEqualTo(fits);
+        assertThat(sums(cluster, stadium, range -> 1).size() == 3)
+                .as("on three servers")
+                .isEqualTo(fits);
     }
 
     @Test

@@ -19,6 +19,11 @@ public interface Loop extends Executor {
         return 1;
     }
 
+    /** Of the whole machine, also where this process may use only some. */
+    default int machineCores() {
+        return 1;
+    }
+
     /** May jump either way: nothing's safety may rest on it. */
     long wallMicros();
 

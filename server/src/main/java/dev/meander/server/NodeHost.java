@@ -8,6 +8,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.base.WallClock;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
 import dev.meander.server.home.WriteService;
 import dev.meander.server.range.Leadership;
@@ -16,6 +17,7 @@ import dev.meander.server.range.Replicas;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
+import dev.meander.wire.Hardware;
 import dev.meander.wire.Order;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
@@ -124,6 +126,22 @@ final class NodeHost implements Host {
     @Override
     public double speed() {
         return replicas.strain.speed();
+    }
+
+    @Override
+    public Hardware hardware() {
+        long threads = config().settings().get(Setting.THREADS);
+        int processors = loop().processors();
+        return Hardware.newBuilder()
+                .setMachine(loop().machine())
+                .setMachineCores(loop().machineCores())
+                .setCores(threads > 0 ? (int) Math.min(threads, processors) : processors)
+                .build();
+    }
+
+    @Override
+    public void setCores(double cores) {
+        replicas.strain.setCores(cores);
     }
 
     @Override

@@ -20,6 +20,9 @@ import java.util.function.ToDoubleFunction;
 
 /** Which servers answer for each ground range of a model, and what that means for a search. */
 record Arrangement(ModelCluster cluster, Function<Range, List<Long>> holders) {
+    /** Where a server runs, and its part of that machine. */
+    record Seat(int machine, double cores) {}
+
     static Arrangement planned(ModelCluster cluster) {
         return new Arrangement(cluster, Range::nodes);
     }
@@ -79,13 +82,31 @@ record Arrangement(ModelCluster cluster, Function<Range, List<Long>> holders) {
         return servers;
     }
 
-    /** The greatest sum over one server's ranges, against the mean server's. */
-    double peak(ToDoubleFunction<Range> measure) {
+    /** The greatest sum over one server's ranges for each of its cores, against the mean core's. */
+    double peak(ToDoubleFunction<Range> measure, List<Seat> seats) {
         Map<Long, Double> sums = new HashMap<>();
         for (Range range : cluster.ranges(Span.GROUND)) {
             holders.apply(range).forEach(node -> sums.merge(node, measure.applyAsDouble(range), Double::sum));
         }
         double total = sums.values().stream().mapToDouble(sum -> sum).sum();
-        return Collections.max(sums.values()) * cluster.servers().size() / total;
+        sums.replaceAll((node, sum) -> sum / seats.get(node.intValue() - 1).cores);
+        return Collections.max(sums.values())
+                * seats.stream().mapToDouble(Seat::cores).sum()
+                / total;
+    }
+
+    /** The share of the ranges that have two replicas on one machine. */
+    double doubled(List<Seat> seats) {
+        return cluster.ranges(Span.GROUND).stream()
+                .map(holders)
+                .mapToInt(nodes -> nodes.stream()
+                                        .map(node -> seats.get(node.intValue() - 1).machine)
+                                        .distinct()
+                                        .count()
+                                < nodes.size()
+                        ? 1
+                        : 0)
+                .average()
+                .orElse(0);
     }
 }

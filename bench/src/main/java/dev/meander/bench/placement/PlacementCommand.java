@@ -1,5 +1,6 @@
 package dev.meander.bench.placement;
 
+import dev.meander.bench.placement.Arrangement.Seat;
 import dev.meander.geo.Span;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.ModelCluster;
@@ -17,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,15 +39,18 @@ public final class PlacementCommand implements Callable<Integer> {
     private static final int SEARCHES = 5000;
     private static final int TRAFFIC_SAMPLE = 400_000;
     /** Half of what one core can carry. */
-    private static final double READ_MICROS_PER_SERVER = 300_000;
+    private static final double READ_MICROS_PER_CORE = 300_000;
 
     private static final int MAX_ROUNDS = 5000;
 
     /** Servers touched by searches of one radius. */
     record Reach(int radiusM, double mean, int p99) {}
 
-    /** {@code fullest} and {@code busiest} are against the mean server; {@code copied} against all stored copies. */
-    record Row(String placement, List<Reach> servers, double fullest, double busiest, double copied) {}
+    /**
+     * {@code fullest} and {@code busiest} are for each core, against the mean; {@code copied} is against all stored
+     * copies; {@code doubled} is the share of ground ranges that have two replicas on one machine.
+     */
+    record Row(String placement, List<Reach> servers, double fullest, double busiest, double copied, double doubled) {}
 
     record Result(int ranges, List<Row> rows, double roundMs, double longestSliceMs) {}
 
@@ -57,6 +62,18 @@ public final class PlacementCommand implements Callable<Integer> {
 
     @Option(names = "--servers", description = "Servers, in three zones.")
     private int servers = 400;
+
+    @Option(names = "--cores", split = ",", description = "Of the machines, in turn.")
+    private List<Integer> cores = List.of(1);
+
+    @Option(names = "--per-machine", split = ",", description = "The servers on each machine, in turn.")
+    private List<Integer> perMachine = List.of(1);
+
+    @Option(names = "--no-zones", description = "Start the servers without zones.")
+    private boolean noZones;
+
+    @Option(names = "--blind", description = "For comparison, tell the planner nothing of machines or cores.")
+    private boolean blind;
 
     @Option(names = "--add", description = "The servers to add in the end, in percent.")
     private int addedPercent = 10;
@@ -75,6 +92,8 @@ public final class PlacementCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     private final Policy policy = new Settings(Map.of()).placement();
+    /** One for each server, by node id less one. */
+    private final List<Seat> seats = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
@@ -84,6 +103,9 @@ public final class PlacementCommand implements Callable<Integer> {
         }
         if (addedPercent < 1 || addedPercent > 1000) {
             throw new ParameterException(spec.commandLine(), "--add must be 1 to 1,000");
+        }
+        if (Stream.concat(cores.stream(), perMachine.stream()).anyMatch(count -> count < 1 || count > 1024)) {
+            throw new ParameterException(spec.commandLine(), "--cores and --per-machine must be 1 to 1,024");
         }
         Population population =
                 new Population(world, (int) Math.max(100_000, items / policy.maxItems() * POINTS_PER_RANGE), seed);
@@ -104,7 +126,7 @@ public final class PlacementCommand implements Callable<Integer> {
     }
 
     private ModelCluster load(Population population) {
-        ModelCluster cluster = new ModelCluster(policy, population.cells, "z0");
+        ModelCluster cluster = new ModelCluster(policy, population.cells, zone(0));
         addServers(cluster, servers);
         SplittableRandom random = new SplittableRandom(seed);
         if (grow) {
@@ -125,9 +147,10 @@ public final class PlacementCommand implements Callable<Integer> {
                 .map(i -> population.search(0, random).cell())
                 .sorted()
                 .toArray();
+        double allCores = seats.stream().mapToDouble(Seat::cores).sum();
         cluster.setTraffic(span -> RangeLoad.newBuilder()
                 .setReadMicros(
-                        (float) (READ_MICROS_PER_SERVER * servers * Forecast.count(centres, span) / centres.length))
+                        (float) (READ_MICROS_PER_CORE * allCores * Forecast.count(centres, span) / centres.length))
                 .build());
         settle(cluster, "traffic");
         // Long enough for the last small neighbours to merge, so that this is not charged to what comes next.
@@ -136,8 +159,23 @@ public final class PlacementCommand implements Callable<Integer> {
         return cluster;
     }
 
-    private static void addServers(ModelCluster cluster, int total) {
-        IntStream.range(cluster.servers().size(), total).forEach(index -> cluster.addServer("z" + index % 3));
+    /** Fills new machines. They come in threes of a kind, one for each zone. */
+    private void addServers(ModelCluster cluster, int total) {
+        for (int machine = seats.isEmpty() ? 0 : seats.getLast().machine() + 1; seats.size() < total; machine++) {
+            int count = Math.min(perMachine.get(machine / 3 % perMachine.size()), total - seats.size());
+            int machineCores = cores.get(machine / 3 % cores.size());
+            for (int i = 0; i < count; i++) {
+                long id = seats.isEmpty() ? 1 : cluster.addServer(zone(machine));
+                seats.add(new Seat(machine, (double) machineCores / count));
+                if (!blind) {
+                    cluster.install(id, machine + 1, machineCores);
+                }
+            }
+        }
+    }
+
+    private String zone(int machine) {
+        return noZones ? "" : "z" + machine % 3;
     }
 
     private void settle(ModelCluster cluster, String step) {
@@ -163,9 +201,10 @@ public final class PlacementCommand implements Callable<Integer> {
         return new Row(
                 name,
                 reaches,
-                arrangement.peak(range -> (double) cluster.load(range).getItems()),
-                arrangement.peak(range -> cluster.load(range).getReadMicros()),
-                (cluster.itemsCopied() - copiedBefore) / (3.0 * items));
+                arrangement.peak(range -> (double) cluster.load(range).getItems(), seats),
+                arrangement.peak(range -> cluster.load(range).getReadMicros(), seats),
+                (cluster.itemsCopied() - copiedBefore) / (3.0 * items),
+                arrangement.doubled(seats));
     }
 
     private static Result timed(ModelCluster cluster, List<Row> rows) {
@@ -189,12 +228,15 @@ public final class PlacementCommand implements Callable<Integer> {
                     .writeValueAsString(result));
             return;
         }
-        out.println("| Servers touched, mean / p99 | 200 m | 1 km | 5 km | 20 km | Fullest | Busiest | Copied |");
-        out.println("|---|---|---|---|---|---|---|---|");
+        out.println(
+                "| Servers touched, mean / p99 | 200 m | 1 km | 5 km | 20 km | Fullest | Busiest | Copied | Two on a machine |");
+        out.println("|---|---|---|---|---|---|---|---|---|");
         for (Row row : result.rows) {
             out.print("| " + row.placement);
             row.servers.forEach(reach -> out.printf(" | %.2f / %d", reach.mean, reach.p99));
-            out.printf(" | %.2f | %.2f | %.1f%% |%n", row.fullest, row.busiest, 100 * row.copied);
+            out.printf(
+                    " | %.2f | %.2f | %.1f%% | %.1f%% |%n",
+                    row.fullest, row.busiest, 100 * row.copied, 100 * row.doubled);
         }
         out.printf(
                 "%n%,d ranges. One round of planning takes %.0f ms, in slices of at most %.1f ms.%n",

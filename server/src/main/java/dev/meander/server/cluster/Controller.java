@@ -117,6 +117,7 @@ final class Controller {
                 .setEpoch(epoch)
                 .setTime(clocks.answer())
                 .setImporting(planning.importing())
+                .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())
                 .setServersUp(Math.max(1, roster.up()));
         Server listed = roster.get(report.getServer().getId());

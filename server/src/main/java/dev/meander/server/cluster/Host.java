@@ -8,6 +8,7 @@ import dev.meander.server.config.NodeConfig;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
+import dev.meander.wire.Hardware;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
@@ -58,6 +59,11 @@ public interface Host {
 
     /** The work that fills this node, as a share of what fills a fast one. */
     double speed();
+
+    Hardware hardware();
+
+    /** Its part of its machine, which only the control range can know. */
+    void setCores(double cores);
 
     /** How near it is to saturation, from 0 to 1. */
     double busy();

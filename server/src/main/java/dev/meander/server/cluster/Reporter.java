@@ -63,6 +63,7 @@ final class Reporter {
         mapPosition = host.map().position();
         Report.Builder report = Report.newBuilder()
                 .setServer(host.self())
+                .setHardware(host.hardware())
                 .setSpeed((float) host.speed())
                 .setBusy((float) host.busy())
                 .setFull(!host.hasRoom())
@@ -114,6 +115,7 @@ final class Reporter {
         learnTime(reply.getTime(), sentNanos, sentMillis);
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
+        host.setCores(reply.getCores());
         if (reply.hasServer()) {
             host.map().learn(reply.getServer());
         }

@@ -3,8 +3,10 @@ package dev.meander.server.cluster;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.meander.placement.ClusterState.ServerState;
+import dev.meander.placement.Machines;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
+import dev.meander.wire.Hardware;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class Roster {
         long steadyNanos;
 
         DiskState disk = DiskState.getDefaultInstance();
+        Hardware hardware = Hardware.getDefaultInstance();
         double work;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
@@ -55,6 +58,7 @@ final class Roster {
     private long changedNanos;
     private int up;
     private double work;
+    private Machines machines = new Machines(List.of());
 
     Roster(Host host) {
         this.host = host;
@@ -106,6 +110,7 @@ final class Roster {
                 work += member.work;
             }
         }
+        machines = new Machines(states());
         claims.values().removeIf(claim -> now - claim.nanos > 10 * Timing.SILENCE);
     }
 
@@ -116,6 +121,11 @@ final class Roster {
     /** As {@link Reporter#work} counts it. */
     double meanWork() {
         return work / Math.max(1, up);
+    }
+
+    /** As {@link Machines#cores} counts them. */
+    double cores(Hardware hardware) {
+        return machines.cores(hardware);
     }
 
     long changedNanos() {
@@ -164,7 +174,11 @@ final class Roster {
         long now = host.loop().nanos();
         return inOrder.stream()
                 .map(member -> new ServerState(
-                        member.server, isUp(member, now), !member.full, (now - member.servedNanos) / Timing.MILLI))
+                        member.server,
+                        isUp(member, now),
+                        !member.full,
+                        (now - member.servedNanos) / Timing.MILLI,
+                        member.hardware))
                 .toList();
     }
 
@@ -262,6 +276,7 @@ final class Roster {
         member.work = Reporter.work(report);
         member.detoured = report.getDetouredList();
         member.relayedTo = report.getRelayedToList();
+        member.hardware = report.getHardware();
         member.full = report.getFull();
         member.disk = report.getDisk();
         if (isConfirmed(member)) {

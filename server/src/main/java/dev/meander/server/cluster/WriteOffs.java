@@ -72,9 +72,7 @@ final class WriteOffs {
             }
         }
         return states.stream()
-                .map(state -> awaited.contains(state.server().getName())
-                        ? new ServerState(state.server(), state.up(), false, state.silentMillis())
-                        : state)
+                .map(state -> awaited.contains(state.server().getName()) ? state.withoutRoom() : state)
                 .toList();
     }
 

@@ -20,7 +20,7 @@ public enum Setting {
             300,
             1,
             100_000,
-            "Milliseconds of search a second, over all replicas, past which a range splits; less on a slow server"),
+            "Milliseconds of search a second, over all replicas, past which a range splits; less on a slow server, more past two cores"),
     REPLICAS_MIN("replicas.min", 3, 1, 3, "Replicas that a range needs before it serves; below 3 only for development"),
     FOLLOWER_READS("reads.followers", 1, 0, 1, "1 lets any replica answer, 0 only the leader"),
     TICK_MS("raft.tick-ms", 100, 10, 10_000, "The unit of a server's timers"),

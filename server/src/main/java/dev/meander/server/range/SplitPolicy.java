@@ -136,6 +136,7 @@ final class SplitPolicy {
                 .setReadMicros((float) readMicros)
                 .setRepeatedMicros((float) repeated(readMicros))
                 .setCrowded(isCrowded())
+                .setHotReadMicros((float) range.policy().hotReadMicros())
                 .setHeat((float) forecast)
                 .setUnmeasured(!isMeasured(services.loop().nanos()));
     }

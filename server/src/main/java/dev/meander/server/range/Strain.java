@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import dev.meander.geo.Span;
+import dev.meander.placement.Machines;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.RangeKind;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * How near this server is to saturation, and from that how much work it can do. The limits of load in the settings
- * suit a fast core, and a server that proves slower lowers them in proportion.
+ * suit a fast core. A server with cores to spare raises the limit of searches, and one that proves slower lowers both.
  */
 public final class Strain {
     /** The estimated work, in microseconds a second, that fills a fast core. Estimates leave out the fixed costs. */
@@ -42,8 +43,11 @@ public final class Strain {
     private final BooleanSupplier importing;
 
     private final DoubleSupplier meter;
-    private final Policy configured;
+    /** The limits for this server's cores. */
+    private Policy configured;
+    /** The same at its speed. */
     private Policy policy;
+
     private long tickNanos;
     private long periodNanos;
     /** Of recent ticks. It shows a loop that waits for its core, which its own processor time does not. */
@@ -51,6 +55,7 @@ public final class Strain {
 
     private double busy;
     private double speed = 1;
+    private double cores = 1;
     private double groundWork;
     private double groundItems;
     private double crowdShare = 1;
@@ -68,6 +73,11 @@ public final class Strain {
         this.periodNanos = tickNanos;
     }
 
+    public void setCores(double cores) {
+        this.cores = cores;
+        configured = services.settings().placement().onCores(cores);
+    }
+
     /** From 0 to 1. */
     public double busy() {
         return busy;
@@ -80,7 +90,7 @@ public final class Strain {
 
     /** Whether it has far more than its share of this server's work. Load that rises everywhere makes no crowd. */
     public boolean isCrowded(Replica replica) {
-        double work = work(replica);
+        double work = traffic(replica).totalWork();
         double items = (double) replica.state().items();
         // A few idle items are no measure for the rest.
         return groundItems > 2 * items
@@ -161,10 +171,11 @@ public final class Strain {
         groundWork = 0;
         groundItems = 0;
         for (Replica replica : table.all()) {
-            double own = work(replica);
-            work += own;
+            Traffic traffic = traffic(replica);
+            // Speed is that of one core, and searches are shared among several.
+            work += new Traffic(traffic.writes(), traffic.readMicros() / (1 + Machines.spare(cores))).totalWork();
             if (replica.kind() == RangeKind.GROUND) {
-                groundWork += own;
+                groundWork += traffic.totalWork();
                 groundItems += (double) replica.state().items();
             }
         }
@@ -178,10 +189,10 @@ public final class Strain {
     }
 
     /** The writes that a server leads stand for those that it follows too. */
-    private static double work(Replica replica) {
+    private static Traffic traffic(Replica replica) {
         double writes = replica.leadership()
                 .map(leader -> leader.splitPolicy.writesPerSecond())
                 .orElse(0.0);
-        return new Traffic(writes, replica.lease.readMicros.perSecond()).totalWork();
+        return new Traffic(writes, replica.lease.readMicros.perSecond());
     }
 }
