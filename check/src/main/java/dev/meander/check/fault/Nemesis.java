@@ -48,7 +48,7 @@ public final class Nemesis {
         random = new SplittableRandom(seed);
         health = new Health(rig, recorder, outages.watcher());
         disks = new Disks(outages, health, random);
-        recoveries = new Recoveries(outages, health, random);
+        recoveries = new Recoveries(outages, rig, recorder, health, random);
         burdens = new Burdens(outages, health, random);
         clocks = new ClockFaults(outages, random);
     }

@@ -19,23 +19,9 @@ import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that take an operator and {@code meander recover}, and after which some recent writes may be gone. */
-final class Recoveries {
+record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, RandomGenerator random) {
     /** A write that was acknowledged this long ago in a healthy cluster has reached its third replica. */
     private static final Duration SPREAD = Duration.ofSeconds(3);
-
-    private final Outages outages;
-    private final Rig rig;
-    private final Recorder recorder;
-    private final Health health;
-    private final RandomGenerator random;
-
-    Recoveries(Outages outages, Health health, RandomGenerator random) {
-        this.outages = outages;
-        this.health = health;
-        this.random = random;
-        rig = outages.rig();
-        recorder = outages.recorder();
-    }
 
     /**
      * One replica of some ground loses its disk, and another is away until it has been given up. Half the time the

@@ -198,7 +198,7 @@ final class AnswerRules {
 
             // Where a limit cuts through a tie, any of the tied items may come before the cut.
             boolean cut = query.kind() == Kind.PAGED && i % query.limit() == 0;
-            boolean ordered = a.place().equals(b.place()) && !cut
+            boolean ordered = (a.place().equals(b.place()) && !cut)
                     ? Arrays.compareUnsigned(byLayerAndId(a), byLayerAndId(b)) <= 0
                     : query.centre().metersTo(a.place()) <= query.centre().metersTo(b.place()) + TOLERANCE;
             if (!ordered) {
