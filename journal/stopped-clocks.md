@@ -50,9 +50,24 @@ Clocks are named by a random id for each start of a server, not by link, so a st
   link, so after two the client asks for one range at a time. A caller on the same machine always gets one at a time.
 - **A reading from before the client's own pause** made the next query look as old as the pause, and it failed for outlasting its
   notes. A reply that misses by its own server's clock now gets a second opinion.
+- **A request that waited a second for a lease** doubled that into the window's slack, and the next request was refused for outlasting the
+  notes. The slack now follows what the window fell short.
 - The simulator's first timers were delayed by the whole pause twice.
 
 ## What is left
 
 If the caller's machine and the server's both stop, within one query or the 8 s for which a reading is kept, neither can know.
 Only a round trip for every query would close that. Two machines cloned from one memory image share a boot id, and count as one.
+A server that has never heard another machine could also be wrong about that, if its range moved off the machine while it was cut off,
+and the machine was then paused within that lease.
+
+## Checks
+
+On real processes, a preloaded `clock_gettime` hid a SIGSTOP from one of three servers while an item moved. The other two were frozen
+just before it woke, with twelve searches waiting. Release 0.2.0 gave the old place in 4 of 6 pauses. Now the searches waited in all 6,
+and a search after the thaw was right. Sending the search only after the wake showed nothing in either: by then the server had applied
+the entry from its socket.
+
+`SuspendScenarioTest` catches each of `caller-clock`, `same-machine`, `late-reply` and `window-witness` in `sim/mutate`. It missed the
+last at first, since only the first reply after the pause is at risk. No test takes out the witness for a chase that meets a forgotten
+note. The cost in processor time was not measured.
