@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ public final class Stopwatch {
     private final Peers peers;
     private final long beganNanos;
     private final Map<RemoteClock, Long> origins = new IdentityHashMap<>(4);
+
+    /** It stays a witness if the map drops its node, as when the process at its address turns out to have a new disk. */
+    private @Nullable Peer first;
 
     /** When this process's clock read {@link #checkedNanos}, at most so much time had passed. */
     private long checkedElapsed;
@@ -65,6 +69,7 @@ public final class Stopwatch {
     public void beginAt(Peer peer, Message reply) {
         if (peer.isTimeOf(reply)) {
             origins.put(peer.clock, reply.getNanos());
+            first = peer;
         }
     }
 
@@ -94,7 +99,10 @@ public final class Stopwatch {
     /** Finds out, later, the most time that has passed until now on any clock; or {@link #UNWITNESSED}. {@code except} is asked only if it is the only witness. */
     public void ask(@Nullable Peer except, LongConsumer onElapsed) {
         long now = loop.nanos();
-        List<Peer> all = peers.all().filter(this::isWitness).toList();
+        List<Peer> all = Stream.concat(Stream.ofNullable(first), peers.all())
+                .distinct()
+                .filter(this::isWitness)
+                .toList();
         List<Peer> witnesses = all.stream()
                 .filter(peer -> all.size() == 1 || !peer.equals(except))
                 .sorted(Comparator.comparing((Peer peer) -> peer.isDown(now))
