@@ -69,5 +69,4 @@ and a search after the thaw was right. Sending the search only after the wake sh
 the entry from its socket.
 
 `SuspendScenarioTest` catches each of `caller-clock`, `same-machine`, `late-reply` and `window-witness` in `sim/mutate`. It missed the
-last at first, since only the first reply after the pause is at risk. No test takes out the witness for a chase that meets a forgotten
-note. The cost in processor time was not measured.
+last at first, since only the first reply after the pause is at risk. `MovingItemsTest` catches `chase-witness`. The cost in processor time was not measured.

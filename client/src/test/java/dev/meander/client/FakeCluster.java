@@ -38,6 +38,9 @@ final class FakeCluster implements Network {
 
     long clockJumpMicros;
 
+    /** The time that the client's clock has missed in pauses of its machine. */
+    long missedNanos;
+
     /** Runs before any server takes a request. */
     Runnable beforeRequest = () -> {};
 

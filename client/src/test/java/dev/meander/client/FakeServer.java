@@ -85,7 +85,7 @@ final class FakeServer {
                 : reply.setCall(request.getCall())
                         .setClock(cluster.clockMicros())
                         .setClockId(id + 1)
-                        .setNanos(cluster.loop.nanos())
+                        .setNanos(cluster.loop.nanos() + cluster.missedNanos)
                         .build();
     }
 

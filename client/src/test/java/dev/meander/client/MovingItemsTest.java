@@ -103,6 +103,16 @@ class MovingItemsTest {
     }
 
     @Test
+    void soDoesOneWhoseOwnClockStoodStillMeanwhile() {
+        slipWhileReading(() -> {
+            deleteAndForget();
+            cluster.missedNanos = cluster.retentionMs * MS;
+        });
+
+        assertThat(cluster.failure(client.search(BOTH))).hasMessageContaining("lost track of bikes/b");
+    }
+
+    @Test
     void aReplyWhoseWindowIsTooShortIsAskedForAgain() {
         move(LATE);
         cluster.server(2).delayNanos = 80 * MS;

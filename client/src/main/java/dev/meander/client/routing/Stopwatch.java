@@ -7,7 +7,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -31,7 +31,7 @@ public final class Stopwatch {
     private final Loop loop;
     private final Peers peers;
     private final long beganNanos;
-    private final Map<RemoteClock, Long> origins = new IdentityHashMap<>(4);
+    private final Map<RemoteClock, Long> origins = new HashMap<>(4);
 
     /** It stays a witness if the map drops its node, as when the process at its address turns out to have a new disk. */
     private @Nullable Peer first;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Protos;
-import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.range.Replica.Status;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.LogEntry;
@@ -80,7 +80,7 @@ final class Applier {
 
     private boolean mayApply() {
         return applied < raft.commit()
-                && replica.standing == Standing.ACTIVE
+                && replica.status == Status.ACTIVE
                 && !replica.isQuarantined()
                 && !memory.isLoading(replica);
     }

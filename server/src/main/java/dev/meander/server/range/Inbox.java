@@ -3,7 +3,7 @@ package dev.meander.server.range;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
-import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.range.Replica.Status;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Grant;
@@ -107,7 +107,7 @@ final class Inbox {
                                 Absent.newBuilder().setRange(message.getRange()).setReplica(message.getTo()));
             }
         } else if (replica.self() == message.getTo()) {
-            if (replica.standing == Standing.ACTIVE) {
+            if (replica.status == Status.ACTIVE) {
                 replica.receive(message);
             } else {
                 keep(message);

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
 import dev.meander.server.base.Services;
-import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.range.Replica.Status;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.wire.RaftState;
@@ -40,8 +40,8 @@ final class Lifecycle {
         this.services = parts.services();
     }
 
-    Replica add(ReplicaRecord record, RangeState state, Standing standing) {
-        Replica replica = new Replica(parts, record, state, standing);
+    Replica add(ReplicaRecord record, RangeState state, Status status) {
+        Replica replica = new Replica(parts, record, state, status);
         table.add(replica);
         parts.host().stir(replica);
         services.map().learn(replica.hint());
@@ -58,7 +58,7 @@ final class Lifecycle {
     }
 
     Replica create(ReplicaRecord record, RangeState state, boolean campaign) {
-        Replica replica = add(record, state, Standing.UNSAVED);
+        Replica replica = add(record, state, Status.UNSAVED);
         activateOnceSaved(replica, () -> {
             if (campaign) {
                 replica.raft().campaign();
@@ -68,10 +68,10 @@ final class Lifecycle {
     }
 
     void activateOnceSaved(Replica replica, Runnable then) {
-        replica.standing = Standing.UNSAVED;
+        replica.status = Status.UNSAVED;
         persistence.changed(replica);
         persistence.checkpointSoon(() -> {
-            if (replica.standing == Standing.UNSAVED) {
+            if (replica.status == Status.UNSAVED) {
                 activate(replica);
                 then.run();
             }
@@ -79,7 +79,7 @@ final class Lifecycle {
     }
 
     void activate(Replica replica) {
-        replica.standing = Standing.ACTIVE;
+        replica.status = Status.ACTIVE;
         replica.wake();
         onActive.accept(replica);
     }
@@ -87,7 +87,7 @@ final class Lifecycle {
     /** Removes the replica if the map proves that it has left its range, or its range has been absorbed. */
     void removeIfGarbage(Replica replica) {
         if (rollback.confirmed()
-                && replica.standing != Standing.REMOVED
+                && replica.status != Status.REMOVED
                 && table.isSuperseded(replica.descriptor(), replica.self())) {
             RangeDescriptor successor =
                     requireNonNull(services.map().route(replica.span().start())).range();
@@ -107,7 +107,7 @@ final class Lifecycle {
 
     /** Whether its rows may go now, to make way for a later state of its range or for none. If not, ask again. */
     boolean mayDiscard(Replica replica, RangeDescriptor newer) {
-        if (replica.standing == Standing.ACTIVE
+        if (replica.status == Status.ACTIVE
                 && !replica.isQuarantined()
                 && PendingSplit.comesFirst(
                         replica.raft(), replica.applied(), replica.descriptor(), newer, services.map())) {
@@ -133,7 +133,7 @@ final class Lifecycle {
 
     /** Removes the replica but not its rows. */
     void retire(Replica replica) {
-        replica.standing = Standing.REMOVED;
+        replica.status = Status.REMOVED;
         table.remove(replica);
         residency.cancel(replica);
         persistence.removed(replica);

@@ -174,7 +174,7 @@ public final class Persistence implements ReplicaHost.Store {
         List<Runnable> callbacks = new ArrayList<>();
         for (Replica replica : changed) {
             replica.unsaved = false;
-            if (replica.standing != Replica.Standing.REMOVED) {
+            if (replica.status != Replica.Status.REMOVED) {
                 RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
                 changes.putRecord(

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
 public final class Replica implements Member {
     /** Why a replica takes no part in its group. */
-    enum Standing {
+    enum Status {
         ACTIVE,
         /** On a disk that peers have yet to confirm, or have proved outdated. */
         UNCONFIRMED,
@@ -70,7 +70,7 @@ public final class Replica implements Member {
     private long leaderLogBase;
     private long tickedIndex;
 
-    Standing standing;
+    Status status;
     /** The generation that was read from the disk, or that of the last freeze to be safe there. */
     long savedGeneration;
 
@@ -81,7 +81,7 @@ public final class Replica implements Member {
     boolean awake;
     boolean unsaved;
 
-    Replica(ReplicaHost.Parts parts, ReplicaRecord record, RangeState state, Standing standing) {
+    Replica(ReplicaHost.Parts parts, ReplicaRecord record, RangeState state, Status status) {
         this.host = parts.host();
         this.store = parts.store();
         this.memory = parts.memory();
@@ -95,7 +95,7 @@ public final class Replica implements Member {
         this.span = Wire.span(descriptor);
         this.kind = RangeKind.of(descriptor);
         this.state = state;
-        this.standing = standing;
+        this.status = status;
         this.raft = new Raft(
                 descriptor.getId(),
                 self,
@@ -369,7 +369,7 @@ public final class Replica implements Member {
         quiescence.follow();
         role.follow(now);
         applier.applyCommitted(now);
-        if (standing != Standing.ACTIVE) {
+        if (status != Status.ACTIVE) {
             return;
         }
         outlet.releaseIfCaughtUp();
@@ -428,12 +428,12 @@ public final class Replica implements Member {
 
     /** Until this process ends, it neither votes, logs, applies nor answers. */
     void seal() {
-        withdraw(Standing.SEALED);
+        withdraw(Status.SEALED);
     }
 
     /** Stops taking part in its group, and answering. */
-    void withdraw(Standing why) {
-        standing = why;
+    void withdraw(Status why) {
+        status = why;
         lease.giveUp();
         resign();
     }

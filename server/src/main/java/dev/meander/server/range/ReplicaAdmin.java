@@ -83,7 +83,7 @@ public final class ReplicaAdmin {
     }
 
     public boolean isSealed(Replica replica) {
-        return replica.standing == Replica.Standing.SEALED;
+        return replica.status == Replica.Status.SEALED;
     }
 
     public void discardSealed(Runnable saved) {

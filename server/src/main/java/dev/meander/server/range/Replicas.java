@@ -12,7 +12,7 @@ import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.config.Setting;
-import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.range.Replica.Status;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.server.transport.Peers;
@@ -104,7 +104,7 @@ public final class Replicas {
         this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender);
         for (ReplicaRecord record : saved.replicas()) {
             RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
-            Replica replica = lifecycle.add(record, state, Standing.UNCONFIRMED);
+            Replica replica = lifecycle.add(record, state, Status.UNCONFIRMED);
             replica.savedGeneration = record.getRange().getGeneration();
             // The next checkpoint retires the log that this record was replayed from.
             persistence.changed(replica);
@@ -253,13 +253,13 @@ public final class Replicas {
     }
 
     private void tick(Replica replica, long nowNanos, boolean evenIfIdle) {
-        if (replica.standing == Standing.UNCONFIRMED && confirmed()) {
+        if (replica.status == Status.UNCONFIRMED && confirmed()) {
             if (rollback.hasHeardFromAll(replica.raft().members(), services.node())) {
                 replica.raft().doubtFor(DOUBT_ELECTIONS * cadence.election());
             }
             lifecycle.activate(replica);
         }
-        if (replica.standing == Standing.ACTIVE && (evenIfIdle || !replica.idle)) {
+        if (replica.status == Status.ACTIVE && (evenIfIdle || !replica.idle)) {
             replica.tick(nowNanos);
             mend(replica);
         }
@@ -339,7 +339,7 @@ public final class Replicas {
                 scheduler.addTurn(() -> {
                     applyTogether();
                     replica.awake = false;
-                    if (replica.standing == Standing.ACTIVE) {
+                    if (replica.status == Status.ACTIVE) {
                         replica.advance();
                     }
                 });
@@ -446,8 +446,8 @@ public final class Replicas {
                             + " ranges have a majority without it",
                     services.nameOf(prover));
             List.copyOf(all()).stream()
-                    .filter(replica -> replica.standing != Standing.SEALED)
-                    .forEach(replica -> replica.withdraw(Standing.UNCONFIRMED));
+                    .filter(replica -> replica.status != Status.SEALED)
+                    .forEach(replica -> replica.withdraw(Status.UNCONFIRMED));
         }
 
         @Override

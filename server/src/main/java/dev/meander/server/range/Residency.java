@@ -251,7 +251,7 @@ final class Residency implements ReplicaHost.Memory {
         while (reads < MAX_READS && !wanted.isEmpty()) {
             Replica replica = wanted.getFirst();
             if (replica.state().resident()
-                    || replica.standing == Replica.Standing.REMOVED
+                    || replica.status == Replica.Status.REMOVED
                     || (services.loop().nanos() - replica.usedNanos > WANTED_NANOS && !fitsAmply(replica))) {
                 wanted.removeFirst();
                 continue;

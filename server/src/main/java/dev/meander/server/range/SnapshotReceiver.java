@@ -8,7 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
-import dev.meander.server.range.Replica.Standing;
+import dev.meander.server.range.Replica.Status;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
@@ -145,7 +145,7 @@ final class SnapshotReceiver {
         }
         if (existing != null
                 && (existing.self() != record.getReplica()
-                        || existing.standing != Standing.ACTIVE
+                        || existing.status != Status.ACTIVE
                         || !needs(existing, record.getRaft().getBaseIndex(), ifAbsent))) {
             return "the replica does not need this copy";
         }

@@ -113,7 +113,7 @@ final class SnapshotSender {
         }
 
         void read() {
-            if (replica.standing != Replica.Standing.ACTIVE) {
+            if (replica.status != Replica.Status.ACTIVE) {
                 end();
                 return;
             }
@@ -156,7 +156,7 @@ final class SnapshotSender {
         void call(SnapshotChunk.Builder chunk, long timeoutNanos, Runnable accepted) {
             String address = services.addressOf(Ids.nodeOf(target.member));
             if (address == null
-                    || replica.standing == Replica.Standing.REMOVED
+                    || replica.status == Replica.Status.REMOVED
                     || !Wire.isMember(replica.descriptor(), target.member)) {
                 end();
                 return;
