@@ -55,21 +55,23 @@ final class Lane {
         }
     }
 
+    // With whenComplete, each refusal would cost a new exception and its stack trace.
     private CompletableFuture<?> ask(Query query, long sent) {
         boolean sampled = sampler.wants(sent);
-        return client.search(query.search()).whenComplete((answer, failure) -> {
+        return client.search(query.search()).handle((answer, failure) -> {
             long ended = now();
             if (sampled && failure == null) {
                 sampler.add(query, sent, ended, answer);
             }
             scores.sheet().countQuery(query, sent, ended, answer, failure);
             answered.increment();
+            return null;
         });
     }
 
     private CompletableFuture<?> write(Change change, long sent) {
         WriteLog.Pending pending = writes.add(change, sent);
-        return client.write(change.write()).whenComplete((_, failure) -> {
+        return client.write(change.write()).handle((_, failure) -> {
             long ended = now();
             if (failure == null) {
                 pending.saved(ended);
@@ -78,6 +80,7 @@ final class Lane {
             }
             scores.sheet().countWrite(change, sent, ended, failure);
             answered.increment();
+            return null;
         });
     }
 

@@ -44,8 +44,9 @@ final class ClientLoop {
         this.cluster = new Cluster(loop, network, options.servers());
         this.writer = new Writer(cluster, options, usage);
         this.reads = new Scope.Group(usage);
-        this.readIntake = new Intake(loop, options, "reads", options.maxReads(), READS_PER_PASS);
-        this.writeIntake = new Intake(loop, options, "writes", options.maxWrites(), WRITES_PER_PASS);
+        this.readIntake = new Intake(loop, options, usage.waitingReads, "reads", options.maxReads(), READS_PER_PASS);
+        this.writeIntake =
+                new Intake(loop, options, usage.waitingWrites, "writes", options.maxWrites(), WRITES_PER_PASS);
     }
 
     void start() {

@@ -34,22 +34,29 @@ final class Intake {
      */
     private record Call(long calledNanos, int size, long bytes, LongConsumer start, Consumer<MeanderException> fail) {}
 
+    /** The calls of one kind that wait for any of a client's threads. */
+    static final class Waiting {
+        private final AtomicLong size = new AtomicLong();
+        private final AtomicLong bytes = new AtomicLong();
+        /** Counted only up to {@link #COLD_CALLS}. */
+        private final AtomicLong started = new AtomicLong();
+    }
+
     private final Loop loop;
+    private final Waiting all;
     private final long timeoutNanos;
     private final int maxSize;
     private final int sizePerPass;
     private final String refusal;
     private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
     private final AtomicLong size = new AtomicLong();
-    private final AtomicLong bytes = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private volatile long sheddingUntilNanos;
     private volatile boolean closed;
-    private volatile boolean cold = true;
-    private long started;
 
-    Intake(Loop loop, ClientOptions options, String kind, int maxSize, int sizePerPass) {
+    Intake(Loop loop, ClientOptions options, Waiting all, String kind, int maxSize, int sizePerPass) {
         this.loop = loop;
+        this.all = all;
         this.timeoutNanos = options.timeout().toNanos();
         this.maxSize = maxSize;
         this.sizePerPass = sizePerPass;
@@ -59,14 +66,16 @@ final class Intake {
     /** From any thread. One of the two is called, once. */
     void offer(int callSize, long callBytes, LongConsumer start, Consumer<MeanderException> fail) {
         long now = loop.nanos();
-        long bound =
-                cold && callSize == 1 ? Math.max(maxSize, Math.min(COLD_CALLS, (long) COLD_BOUNDS * maxSize)) : maxSize;
-        if (size.get() + callSize > bound || bytes.get() >= WriteOrder.MAX_BYTES || (callSize == 1 && isLate(now))) {
+        long bound = isCold() && callSize == 1
+                ? Math.max(maxSize, Math.min(COLD_CALLS, (long) COLD_BOUNDS * maxSize))
+                : maxSize;
+        if (all.size.get() + callSize > bound
+                || all.bytes.get() >= WriteOrder.MAX_BYTES
+                || (callSize == 1 && isLate(now))) {
             refuse(fail, now);
             return;
         }
-        size.addAndGet(callSize);
-        bytes.addAndGet(callBytes);
+        count(callSize, callBytes);
         calls.add(new Call(now, callSize, callBytes, start, fail));
         try {
             startSoon();
@@ -99,6 +108,18 @@ final class Intake {
         }
     }
 
+    private void count(int callSize, long callBytes) {
+        size.addAndGet(callSize);
+        all.size.addAndGet(callSize);
+        if (callBytes != 0) {
+            all.bytes.addAndGet(callBytes);
+        }
+    }
+
+    private boolean isCold() {
+        return all.started.get() < COLD_CALLS;
+    }
+
     private boolean isLate(long now) {
         return now < sheddingUntilNanos && waitedNanos() > SHORT_WAIT_NANOS;
     }
@@ -124,8 +145,8 @@ final class Intake {
                     refuse(call.fail, now);
                 } else {
                     room -= call.size;
-                    if (++started == COLD_CALLS) {
-                        cold = false;
+                    if (isCold()) {
+                        all.started.incrementAndGet();
                     }
                     call.start.accept(call.calledNanos + timeoutNanos);
                 }
@@ -141,8 +162,7 @@ final class Intake {
     private @Nullable Call take() {
         Call call = calls.poll();
         if (call != null) {
-            size.addAndGet(-call.size);
-            bytes.addAndGet(-call.bytes);
+            count(-call.size, -call.bytes);
         }
         return call;
     }

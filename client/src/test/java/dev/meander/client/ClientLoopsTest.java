@@ -51,6 +51,17 @@ class ClientLoopsTest {
         assertThat(threads).isGreaterThan(1);
     }
 
+    @Test
+    void theCallsThatWaitAreBoundedOverAllThreads() {
+        int bound = 8 * options.maxReads();
+        List<CompletableFuture<Answer>> calls =
+                Stream.generate(() -> client.search(HERE)).limit(bound + 10).toList();
+
+        assertThat(threads).isEqualTo(8);
+        assertThat(calls.stream().filter(CompletableFuture::isCompletedExceptionally))
+                .hasSize(10);
+    }
+
     private void burst(int reads) {
         List<CompletableFuture<Answer>> calls =
                 Stream.generate(() -> client.search(HERE)).limit(reads).toList();
