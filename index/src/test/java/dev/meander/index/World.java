@@ -94,7 +94,7 @@ final class World {
             }
         }
         // A range knows only of the names that it holds twice itself.
-        Map<GroundIndex, Set<ItemName>> names = new IdentityHashMap<>();
+        IdentityHashMap<GroundIndex, Set<ItemName>> names = new IdentityHashMap<>();
         for (Item item : items.values()) {
             GroundIndex range = ranges.at(item.key());
             if (!names.computeIfAbsent(range, _ -> new HashSet<>()).add(item.name())) {
@@ -133,7 +133,7 @@ final class World {
         fields.put("any", (double) random.nextInt(100));
         fields.put("lat", at.lat());
         fields.put("side", at.lon() > spot.lon() ? "east" : "west");
-        fields.put("age", version % 1000 < 900 ? (Object) (double) (version / 1000) : (Object) (version % 2 == 0));
+        fields.put("age", version % 1000 < 900 ? (Object) Math.floor(version / 1000.0) : (Object) (version % 2 == 0));
         if (random.nextInt(20) == 0) {
             fields.put("rare" + random.nextInt(50), "x".repeat(random.nextInt(65)));
         }
