@@ -80,7 +80,7 @@ tell which. So it drops the batch and answers with the count that it has seen, a
 | A new disk takes a name | `GONE` after 1.5 to 6 s | `REPLACED`, which may come back and take its name again. `GONE` once no range names it. |
 | Drained and switched off | `GONE` if the leader's map did not name it | The same test as above, which also wants a recent report from every range's leader |
 | Proved outdated | Set aside at once | Waits, serving nothing, until each of its ranges has a leader and a majority without it |
-| A replica that the map shows as removed | Deleted, also on an unconfirmed disk | Deleted only on a confirmed one. Its removal was committed by the new members, so the range was whole without it. |
+| A replica that the map shows as removed | Deleted, also on an unconfirmed disk | Deleted only on a confirmed one, and only while most of the servers that now hold its keys answer. We first thought the committed removal proof enough, but a server that returns late may hold the last copy. |
 | A snapshot of a range that has split | Deleted the rows of the parts split off | A replica that has the split in its log applies it first (below) |
 | Repair | | Unchanged: it is a move, which needs the range's majority and removes the old replica last |
 

@@ -94,6 +94,8 @@ final class NodeHost implements Host {
     public void joined(long cluster) {
         replicas.persistence().setCluster(cluster);
         services.calls().setCluster(cluster);
+        // Until that is saved, a restart would give this server a new id.
+        replicas.persistence().checkpointSoon(() -> {});
     }
 
     @Override

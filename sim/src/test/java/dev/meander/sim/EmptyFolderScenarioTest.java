@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that start before their volumes are mounted. */
+/** No copy is given up while it may be needed, above all when servers start before their volumes are mounted. */
 class EmptyFolderScenarioTest {
     @ParameterizedTest
     @CsvSource({"1, 10", "2, 10", "3, 10", "4, 300", "5, 300"})
@@ -58,6 +58,35 @@ class EmptyFolderScenarioTest {
                 30,
                 () -> stage.client.readNow(Question.export(List.of())).hits().size() == 200);
         assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aReplicaThatWasRemovedWhileItsServerWasDownIsKeptWhileItsRangeIsNowhere(long seed) {
+        Stage stage = new Stage(seed, 9, Map.of());
+        stage.populate(10);
+        List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
+        List<Machine> others = stage.cluster.running().stream()
+                .filter(machine -> !control.contains(machine))
+                .toList();
+        stage.place(Key.FIRST, others.subList(0, 3));
+        stage.world.runFor(3 * World.SECONDS);
+        Machine away = stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).stream()
+                .filter(others::contains)
+                .findFirst()
+                .orElseThrow();
+        away.stop(false);
+        stage.cluster.await("the repair", 120, stage.cluster::fullyReplicated);
+        stage.world.runFor(3 * World.SECONDS);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST));
+        holders.forEach(machine -> machine.stop(true));
+        away.start();
+        stage.world.runFor(25 * World.SECONDS);
+        assertThat(away.host().confirmed()).isTrue();
+        assertThat(away.drive.image.rows(Span.GROUND)).isNotEmpty();
+
+        holders.forEach(Machine::start);
+        stage.finish();
     }
 
     @ParameterizedTest

@@ -230,6 +230,19 @@ class MembershipScenarioTest {
     }
 
     @Test
+    void aServerThatIsStoppedJustAfterItJoinsKeepsItsId() {
+        cluster("a", 3);
+        Started fresh = new Started().start("n3", "z0", "a3", seeds("a"), false);
+        while (fresh.node.host().cluster() == 0) {
+            world.runFor(SECONDS / 100);
+        }
+        world.runFor(SECONDS / 50);
+        long id = fresh.node.host().self().getId();
+        fresh.stop();
+        assertThat(fresh.run(computer("a3")).node.host().self().getId()).isEqualTo(id);
+    }
+
+    @Test
     void aWholeClusterMovesToNewAddresses() {
         List<Started> ours = cluster("a", 6);
         ours.forEach(Started::stop);

@@ -99,7 +99,8 @@ final class Lifecycle {
             Replica left = table.get(replica.descriptor().getFrozenInto());
             // A left neighbour that has yet to apply the merge needs these rows.
             if ((left == null || !RangeMerge.mayYetAbsorb(left.descriptor(), replica.descriptor()))
-                    && mayDiscard(replica, successor)) {
+                    && mayDiscard(replica, successor)
+                    && livesOnElsewhere(replica)) {
                 destroy(replica);
             }
         }
@@ -118,6 +119,19 @@ final class Lifecycle {
                 replica.descriptor().getMembers(),
                 services.node(),
                 services.loop().nanos());
+    }
+
+    /** The map's news may be old. If all who held these keys since have been lost, this is the last copy. */
+    private boolean livesOnElsewhere(Replica replica) {
+        return services.map().routes(replica.span()).stream()
+                .filter(route ->
+                        route.range().getGeneration() >= replica.descriptor().getGeneration())
+                .filter(route -> !rollback.isInTouchWith(
+                        route.range().getMembers(),
+                        services.node(),
+                        services.loop().nanos()))
+                .toList()
+                .isEmpty();
     }
 
     private boolean isGivenUp() {

@@ -137,6 +137,19 @@ public final class RollbackDetector {
         return confirmed() && awaited.isEmpty();
     }
 
+    /** Whether most of the group's voters have been heard just now. If not, they are asked for a word. */
+    public boolean isInTouchWith(Members group, long self, long nowNanos) {
+        List<Long> silent = DiskPeers.votersOf(group)
+                .distinct()
+                .filter(node -> node != self && !silences.isInTouch(node, nowNanos))
+                .toList();
+        boolean most = 2L * silent.size() < DiskPeers.votersOf(group).distinct().count();
+        if (!most) {
+            silent.forEach(node -> owner.batchTo(node, false).setHello(true));
+        }
+        return most;
+    }
+
     public DiskState state() {
         DiskState.Builder state = DiskState.newBuilder().setVerdict(verdict);
         return (verdict == Verdict.WAITING && !patient ? state.addAllAwaited(unheard) : state).build();
@@ -189,7 +202,9 @@ public final class RollbackDetector {
             var _ = owner.batchTo(from, true);
             return false;
         }
-        silences.heard(from, nowNanos);
+        if (!batch.getStopping()) {
+            silences.heard(from, nowNanos);
+        }
         if (!batch.getUnconfirmed()) {
             changed |= sightings.record(batch);
         }

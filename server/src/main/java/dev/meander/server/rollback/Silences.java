@@ -30,10 +30,14 @@ final class Silences {
         waitEndNanos.put(node, nowNanos);
     }
 
+    boolean isInTouch(long node, long nowNanos) {
+        Long heard = heardNanos.get(node);
+        return heard != null && nowNanos - heard <= recentNanos;
+    }
+
     /** The first call for a silent node begins the wait. */
     boolean isAwaited(long node, long nowNanos) {
-        Long heard = heardNanos.get(node);
-        return (heard == null || nowNanos - heard > recentNanos)
+        return !isInTouch(node, nowNanos)
                 && nowNanos < waitEndNanos.computeIfAbsent(node, silent -> nowNanos + waitNanos);
     }
 }
