@@ -26,6 +26,7 @@ final class NoteWindow {
     /** The usual delay stays high for a while after an outage, and a window past the retention is refused. */
     private static final long MAX_FIRST_SLACK_NANOS = 200_000_000;
 
+    private static final int DOUBTS_PER_RETENTION = 20;
     private static final int MAX_MISSES = 3;
 
     enum Verdict {
@@ -80,13 +81,14 @@ final class NoteWindow {
     }
 
     /** {@code sole}: no other request is expected to be answered. */
-    long microsToAsk(Peer peer, boolean sole) {
+    long microsToAsk(Peer peer, long retentionMs, boolean sole) {
         if (sole && !used && misses == 0) {
             return 1;
         }
         long now = loop.nanos();
         long doubt = stopwatch().isWitness(peer) ? (long) (peer.clockAgeNanos(now) * (DRIFT - 1)) : slackNanos;
-        doubtNanos = Math.max(doubtNanos, Math.min(doubt, MAX_FIRST_SLACK_NANOS));
+        // A guess must not use up a short retention. If it is too low, the reply shows by how much.
+        doubtNanos = Math.max(doubtNanos, Math.min(doubt, retentionMs * 1_000_000 / DOUBTS_PER_RETENTION));
         return (long) ((now - beganNanos + slackNanos + doubtNanos) * DRIFT) / 1000;
     }
 

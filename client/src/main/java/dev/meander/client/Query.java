@@ -181,7 +181,8 @@ class Query extends GroundRead<Piece> {
         boolean named = withSpans || wasRefused() || metColdGround;
         asked = true;
         QueryRequest.Builder request = request()
-                .setWindowMicros(window.microsToAsk(peer, sole))
+                .setWindowMicros(
+                        window.microsToAsk(peer, pieces.get(0).route().range().getRetentionMs(), sole))
                 .setLaterPage(paging)
                 .setOneRange(lateReplies > 1);
         ground.begun().forEach(request::addReadUpTo);
