@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
-import java.io.StringReader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,8 +33,6 @@ final class Postgis implements Contender {
     private static final String SETTINGS = "shared_buffers=2GB work_mem=64MB maintenance_work_mem=1GB"
             + " max_wal_size=16GB checkpoint_timeout=1h random_page_cost=1.1 jit=off autovacuum=off"
             + " max_parallel_workers_per_gather=0 plan_cache_mode=force_generic_plan unix_socket_directories=";
-    private static final String WITHIN =
-            "SELECT id, ST_Y(g::geometry), ST_X(g::geometry)%s FROM %s WHERE ST_DWithin(g, ?::geography, ?::float8, false)";
 
     private final String password = UUID.randomUUID().toString();
     private final Places places;
@@ -78,8 +75,7 @@ final class Postgis implements Contender {
                 Statement sql = connection.createStatement()) {
             sql.execute("CREATE EXTENSION postgis; CREATE EXTENSION pg_prewarm;"
                     + " CREATE TABLE items (id text NOT NULL, g geography(Point) NOT NULL, v bytea)");
-            try (Writer copy = new BufferedWriter(new OutputStreamWriter(
-                    new PGCopyOutputStream(connection.unwrap(PGConnection.class), "COPY items FROM STDIN"), UTF_8))) {
+            try (Writer copy = copyInto(connection, "items")) {
                 for (long item = 0; item < places.world.items(); item++) {
                     Spot spot = places.spot(item);
                     String value = HexFormat.of().formatHex(places.world.value(item));
@@ -95,6 +91,11 @@ final class Postgis implements Contender {
         }
     }
 
+    private static Writer copyInto(Connection connection, String table) throws SQLException {
+        return new BufferedWriter(new OutputStreamWriter(
+                new PGCopyOutputStream(connection.unwrap(PGConnection.class), "COPY " + table + " FROM STDIN"), UTF_8));
+    }
+
     /** Each condition that is timed has a partial index of its own, which is the best that any index can do for it. */
     private static void loadFleet(Connection connection, Places places) throws IOException, SQLException {
         try (Statement sql = connection.createStatement()) {
@@ -105,10 +106,9 @@ final class Postgis implements Contender {
                     Places.FLEET,
                     spot -> rows.append(spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t" + Places.battery(spot)
                             + "\tfree\n"));
-            connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn("COPY items_fleet FROM STDIN", new StringReader(rows.toString()));
+            try (Writer copy = copyInto(connection, "items_fleet")) {
+                copy.append(rows);
+            }
             sql.execute(
                     "CREATE INDEX items_fleet_g ON items_fleet USING gist (g); CLUSTER items_fleet USING items_fleet_g");
             for (int share : Places.FLEET_SHARES) {
@@ -197,8 +197,9 @@ final class Postgis implements Contender {
             int limit = asks.getFirst().limit();
             int battery = asks.getFirst().battery();
             String layer = asks.getFirst().layer();
-            String within = WITHIN.formatted(
-                            places.hasValues(layer) ? ", v" : "", layer.equals(Places.FLEET) ? "items_fleet" : "items")
+            String within = "SELECT id, ST_Y(g::geometry), ST_X(g::geometry)" + (places.hasValues(layer) ? ", v" : "")
+                    + " FROM " + (layer.equals(Places.FLEET) ? "items_fleet" : "items")
+                    + " WHERE ST_DWithin(g, ?::geography, ?::float8, false)"
                     + (battery > 0 ? " AND battery >= " + battery : "");
             String one = limit == 0 ? within : within + " ORDER BY g <-> ?::geography LIMIT " + limit;
             PreparedStatement statement =

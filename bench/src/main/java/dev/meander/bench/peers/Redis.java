@@ -22,7 +22,7 @@ final class Redis implements Contender {
     private static final String OPTIONS = "--bind 127.0.0.1 --appendonly yes --appendfsync always"
             + " --auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0";
     private static final String KEY = "items";
-    private static final int LOAD_BATCH = 5000;
+    private static final int LOAD_BATCH = 50_000;
     private static final String BEFORE_VALUE = ":";
     private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
     private static final double MAX_LATITUDE = 85.05112878;
