@@ -35,7 +35,7 @@ from the same planner, and so gives equal shares.
 | Machines | Fullest | Busiest | Two on a machine | 20 km: servers, mean / p99 | Copied for 10% more servers |
 |---|---|---|---|---|---|
 | 1 core, blind or not | 1.07 | 1.19 | 0% | 1.02 / 2 | 11.1% |
-| 8 cores | 1.07 | 1.19 | 0% | 1.02 / 2 | 11.6% |
+| 8 cores | 1.07 | 1.19 | 0% | 1.02 / 2 | 11.1% |
 | 2 and 8, blind | 2.67 | 2.99 | 0% | 1.02 / 2 | 11.1% |
 | 2 and 8 | 1.08 | 1.25 | 0% | 1.01 / 1 | 11.1% |
 | 2, 4 and 8 | 1.08 | 1.21 | 0% | 1.01 / 1 | 12.8% |
@@ -43,6 +43,9 @@ from the same planner, and so gives equal shares.
 | The same, seen | 1.09 | 1.19 | 0% | 1.01 / 2 | 18.0% |
 
 The last row copies more because its new servers bring more than their number of cores. Searches of 1 km touch 1.00 servers in every row.
+
+Six real servers on one machine, each zone with one of `threads=1` and one of `threads=3`, loaded 150,000 items. The small ones held 22 to 23% of their
+zone's copy, for a fair 25%.
 
 In `PlannerTest`, 2 s of search a second on one spot splits and spreads on servers of 2 cores and stays whole on three servers of 8. At 12 s it
 spreads there too.
@@ -61,5 +64,6 @@ spreads there too.
 The factors (half a core, shares up to 8) are arithmetic from the planner's estimates of cost. No mixed cluster of real machines has run them.
 The simulator's machines each count as one core with one server, so its seeds show only that nothing else changed.
 
-A wrong guess: of three servers with 2, 2 and 8 cores, the large one should lead two thirds. It leads 51%, because the band that keeps leaders
+Two wrong guesses. `busy-ms` first grew by four settings a core, worked out from the tests' 50 ms where the default is 100: a server would have been
+busy only when full. And of three servers with 2, 2 and 8 cores, the large one should lead two thirds. It leads 51%, because the band that keeps leaders
 from flapping lets the others stay 40% above their share.
