@@ -86,7 +86,7 @@ class QueryThreadsStressTest {
     private void move(MeanderClient client, int from, int to, SplittableRandom random) {
         List<Outcome> outcomes = client.batch(IntStream.range(from, to)
                 .mapToObj(bike -> {
-                    double lat = 48 + 0.02 * (corner / 2 + random.nextDouble());
+                    double lat = 48 + 0.02 * ((corner >> 1) + random.nextDouble());
                     double lon = 2 + 0.02 * (corner % 2 + random.nextDouble());
                     return Write.put("bikes", "" + bike, lat, lon, valueAt(lat));
                 })

@@ -127,11 +127,12 @@ public final class ReadQueue {
         if (cancelAmong(parked, link, call)) {
             return;
         }
-        for (Lane lane : lanes.values()) {
+        for (Iterator<Lane> each = lanes.values().iterator(); each.hasNext(); ) {
+            Lane lane = each.next();
             if (cancelAmong(lane.reads, link, call)) {
                 queued--;
                 if (lane.reads.isEmpty()) {
-                    lanes.remove(lane.key);
+                    each.remove();
                     turns.removeIf(other -> other.key == lane.key);
                 }
                 return;
