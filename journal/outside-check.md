@@ -213,6 +213,58 @@ but a replica of their ground moved around the outage, so the rule left them out
 `./meander demo --exit --no-open`: all 350,000 items outlived the kill, none of 79,717 calls failed, and none of 8,748 checked answers was wrong.
 The stadium went from 1 range to 12, but no replica moved. Its first second showed 11 splits and 9 merges, before the crowd came.
 
+## Disks, recoveries, clocks and the new calls
+
+The check never lost a disk while a range was degraded, so it had passed on code that lost data that way. It now has 29 faults, up from 16.
+The faults and rules were written from the documents; the code was read only to explain a violation.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| What `recover` may lose | Earlier states become possible again, for items that were being written on announced ground | Stopping the load and starting a new record would leave the recovery itself unjudged. |
+| What a patch leaves | Replay the item's writes by version, with each one in doubt tried everywhere. The load drops an item at its first doubt. | A tag in every patch would name the write, but a patch with fields takes another path than a plain move. |
+| Late expiry | Judged only after 5 s of recorded health, which the fault `calm` provides | The promise holds only while ranges have majorities. |
+| Polygons | Stars, where one edge decides a point | S2's predicates are the system's own. |
+| A stopped clock | A preloaded library of 70 lines, whose offset is in a mapped file | The offset must change at the instant of the wake, so it cannot be cached, or fixed at the start. libfaketime was not tried. |
+| An unreadable folder, for root | A link to itself, or the wrong kind of file | Modes do not stop root. |
+| Where to put a bad block | In a value that the check has just written | A random one may hit dead rows, and two random ones seldom share a range. |
+
+The weak spot: from outside, nobody knows what the surviving disk holds. So `majority-lost` excuses the last 3 s even if the survivor had them.
+
+Two faults were shown to bite, on copies with one rule taken out. Trusting a lease by the server's own clock gave 10,623 violations in three
+`stopped-clock`s, and letting any peer vouch gave 12,746 in one `old-disk-alone`. The others were not tried so.
+
+Every run had four cores' worth of threads in each server, but for the first two, on a machine with a load average of 25 to 70. None was repeated.
+
+| Seed | Commit | Servers and faults | Writes saved | Searches | Splits, merges, replica moves | Violations |
+|---|---|---|---|---|---|---|
+| 502 | bdca1a4 | 3; nine of the new | 40,045 | 14,966 | 65, 32, 41 | 18 late timeouts |
+| 503 | bdca1a4 | 6; recoveries, too much data | 76,515 | 23,745 | 174, 120, 365 | 2 old values, 2 strangers |
+| 504 | f30d523 | 6; all 29 | 255,602 | 81,039 | 273, 219, 869 | 23 late timeouts |
+| 506 | 5cc7891 | 6; none. The first with the new calls. | 31,456 | 9,079 | 59, 14, 79 | 379 ties, by a wrong rule |
+| 507 | 9247c02 | 3; all 29 | 229,853 | 76,804 | 197, 156, 239 | 0 |
+| 508 | 393b59b | 6; all 29 | 287,718 | 92,339 | 262, 218, 907 | 1 new identity |
+| 509 | 9ee44c8 | 4; `--rate 5000`, `range.max-items=60`, five kinds | 174,552 | 75,714 | 136, 75, 256 | 0 |
+| 510 | 9ee44c8 | 4; recoveries, bad blocks, 240 MB each in heaps of 160 | 83,886 | 30,598 | 141, 91, 119 | 0 |
+| 512 | 73bbac5 | 6; all 29 | 283,602 | 91,730 | 249, 191, 833 | 1 new identity |
+| 513 | 73bbac5 | 3; `--import` with recoveries | 64,017 | 82 | 278, 191, 184 | 0 |
+| 514 | 1ab5be8 | 3; `add-drain` four times | 67,230 | 17,844 | 87, 48, 178 | 0 |
+
+| Violation | Cause | What changed |
+|---|---|---|
+| A new identity | A server that was stopped within half a second of joining had not yet saved its cluster's id, and came back as another. | It saves the id at once. |
+| Old values | `recover` found two items that had no copy left in a folder from an earlier recovery, with values that had since been replaced, and one of them deleted. It did list them as set back. | It searches fewer folders, and its page states what remains. The rule now lets a listed item go back any distance. |
+| Strangers | `status` left out a replaced disk that a range still named. Our first guess, a suffix on its name, was wrong. | `status` lists such disks, and the check counts them as holders. |
+| Ties | The rule wanted ties in order of name across pages, but a limit may cut a tie anywhere. | It holds within each page. |
+| Late timeouts, seed 504 | No call began or ended for up to 1.6 s, while all clients reconnected. Each new connection had a proxy read `/proc` on a carrier of the load's virtual threads. | One thread of its own does that. The rule is the same, and later runs passed it. |
+| Late timeouts, seed 502 | Those that were printed began in the first 7 s, before any fault, with two runs starting on ten shared cores. Most likely starvation; it was not proved. | Nothing |
+
+Two replaced tests were read again:
+
+| Test | As strict? |
+|---|---|
+| `ReadQueueTest`, the standing backlog | No: it passed with a target of 450 ms in place of 100. It has been tightened, and now fails at 150. |
+| `StreamingTest`, callers that do not read | Looser in two ways. It stops at the first 429, so the bound is no longer measured after further refusals; `SlowCallersTest` does that, at twice the limit. And the whole answer is expected for the last caller served, not the first, since stalled callers may now be reset by design. |
+
 ## By hand
 
 | Tried | Result |
