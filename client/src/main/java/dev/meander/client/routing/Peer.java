@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What this client has seen of one server. Times are the loop's nanoseconds. */
 public final class Peer {
+    /** A server renews its leases about this often. */
+    private static final long RENEWAL_NANOS = 500_000_000;
+
     private static final double FADE_NANOS = 20_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
@@ -34,6 +37,9 @@ public final class Peer {
     RemoteClock clock;
 
     private int clockId;
+
+    /** Until then, its leases may all be older than this link's first message. */
+    private long newUntilNanos;
 
     /** When it was last sent a reading of this process's clock. */
     long stampedNanos = NEVER;
@@ -123,6 +129,10 @@ public final class Peer {
         if (reply.getClockId() != clockId) {
             clockId = reply.getClockId();
             clock = clockId == 0 ? null : new RemoteClock();
+            newUntilNanos = now + RENEWAL_NANOS;
+        }
+        if (reply.hasQueryReply()) {
+            newUntilNanos = 0;
         }
         if (clock != null) {
             clock.observe(reply.getNanos(), now);
@@ -134,9 +144,12 @@ public final class Peer {
         return clockId != 0 && reply.getClockId() == clockId;
     }
 
-    /** Whether it is on this machine and its peers are not. It must then renew its lease for each read. */
-    boolean isBeside() {
-        return observedNanos != NEVER && clock == null;
+    /**
+     * Whether it may have to renew a lease before it answers: always if it is on this machine and its peers are not, and
+     * at first on a link that has only been pinged. A range that has just split cannot do that at once.
+     */
+    boolean mustRenew(long now) {
+        return (observedNanos != NEVER && clock == null) || now < newUntilNanos;
     }
 
     /** The age of the latest reading of its clock, or 0 if there is none. */

@@ -142,7 +142,8 @@ class LeaseTest {
     void noLeaseMissesACompleteEntryThroughCutsLossAndHandovers(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         for (int spell = 0; spell < 100; spell++) {
-            int cutLinks = random.nextInt() & random.nextInt(1 << 16);
+            int candidates = random.nextInt();
+            int cutLinks = candidates & random.nextInt(1 << 16);
             double loss = random.nextDouble(0.3);
             lost = batch -> (cutLinks >> (3 * batch.getFrom() + batch.getTo()) & 1) != 0 || random.nextDouble() < loss;
             for (int ticks = random.nextInt(2 * LEASE_TICKS); ticks > 0; ticks--) {

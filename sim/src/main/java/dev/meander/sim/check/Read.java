@@ -24,6 +24,8 @@ public record Read(Question question, String client, long begin, long end, List<
     }
 
     /**
+     * What a search asks beyond its area and layers.
+     *
      * @param from the centre of a search that is no circle
      * @param after the end of the page before
      */

@@ -2,7 +2,6 @@ package dev.meander.sim.load;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import dev.meander.client.Answer;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ClientOptions;
@@ -31,9 +30,10 @@ import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -312,8 +312,9 @@ public final class SimClient {
         write = change.place == null ? write : write.at(change.place.lat(), change.place.lon());
         write = patch != null && patch.keepsValue() ? write : write.value(change.value());
         write = patch != null && patch.inserts() ? write.orInsert() : write;
-        write = write.fields(Maps.<String, Optional<Object>, @Nullable Object>transformValues(
-                change.details.fields(), field -> field.orElse(null)));
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        change.details.fields().forEach((field, value) -> fields.put(field, value.orElse(null)));
+        write = write.fields(fields);
         return change.details.ttlMillis() == 0 ? write : write.ttl(Duration.ofMillis(change.details.ttlMillis()));
     }
 
