@@ -79,7 +79,9 @@ public final class Disaster {
         Aftermath.checkDisks(cluster);
         Set<Item> after = everything(client);
         for (Item item : before) {
-            boolean owed = left.contains(new Stored(Name.of(item).stored(), item.version()));
+            // The clocks may have jumped, so a deadline may pass at any moment.
+            boolean owed = item.timeLeft() == null
+                    && left.contains(new Stored(Name.of(item).stored(), item.version()));
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
             // An old copy of a home may hold a write that the cluster had dropped, and whose outcome stayed unknown.
             if (owed && !after.contains(item) && !cluster.history.mayYetChange(Name.of(item))) {
