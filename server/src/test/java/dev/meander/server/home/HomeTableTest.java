@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +27,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HomeTableTest {
     private static final long START = Key.FIRST_HOME.cell();
     private static final long END = Key.CONTROL.cell();
+
+    /** Homes apply their entries on several threads at once, and the parts of a split keep the same layer codes. */
+    @Test
+    void thePartsOfASplitTakeNewLayersAtTheSameTime() {
+        long cut = START + (END - START) / 2;
+        List<ItemName> names = IntStream.range(0, 60)
+                .mapToObj(i -> ItemName.of(("layer" + i).getBytes(UTF_8), "id".getBytes(UTF_8)))
+                .toList();
+        List<ItemName> low =
+                names.stream().filter(name -> name.homeKey().cell() < cut).toList();
+        List<ItemName> high =
+                names.stream().filter(name -> name.homeKey().cell() >= cut).toList();
+        for (int round = 0; round < 3000; round++) {
+            HomeTable left = new HomeTable(START, END);
+            HomeTable right = left.splitOff(cut);
+            Phaser start = new Phaser(2);
+            CompletableFuture<Void> other = CompletableFuture.runAsync(() -> putAll(right, high, start));
+            putAll(left, low, start);
+            other.join();
+            assertThat(low).allMatch(left::has);
+            assertThat(high).allMatch(right::has);
+        }
+    }
+
+    private static void putAll(HomeTable table, List<ItemName> names, Phaser start) {
+        start.arriveAndAwaitAdvance();
+        names.forEach(name -> table.put(name.homeKey().cell(), name.bytes(), new HomeRow(1, 1, List.of())));
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
