@@ -34,6 +34,7 @@ final class Places {
 
     private static final int ITEMS_PER_RARE = 2000;
     private static final int ITEMS_PER_PILED = 10;
+    private static final int ITEMS_PER_FLEET = 2;
     private static final double MOVE_METERS = 50;
 
     final World world;
@@ -75,7 +76,7 @@ final class Places {
 
     /** The items of any layer but {@link #MAIN}. */
     void forEachExtra(String layer, Consumer<Spot> action) {
-        int step = layer.equals(RARE) ? ITEMS_PER_RARE : layer.equals(PILE) ? ITEMS_PER_PILED : 2;
+        int step = layer.equals(RARE) ? ITEMS_PER_RARE : layer.equals(PILE) ? ITEMS_PER_PILED : ITEMS_PER_FLEET;
         for (long item = 0; item < world.items(); item += step) {
             action.accept(spot(layer, item, layer.equals(PILE) ? pile : world.position(item)));
         }
@@ -142,6 +143,12 @@ final class Places {
         };
         if (ask.layer().equals(MAIN)) {
             world.forEachAround(ask.centre(), ask.radiusMeters(), item -> test.accept(spot(item)));
+        } else if (ask.layer().equals(FLEET)) {
+            world.forEachAround(ask.centre(), ask.radiusMeters(), item -> {
+                if (item % ITEMS_PER_FLEET == 0) {
+                    test.accept(spot(item));
+                }
+            });
         } else {
             forEachExtra(ask.layer(), test);
         }
