@@ -15,10 +15,12 @@ the history. Most of the price is for each logged byte: with messages alone pric
 |---|---|---|---|---|---|
 | 3 | 40a14a3 | 1,532 | 1,724 | 1,375 | 2,303 |
 | | 11f23a5 | 1,566 | 1,610 | 891 | 1,831 |
+| | With all the additions below | 1,630 | 1,763 | 827 | 1,215 |
 | 6 | 40a14a3 | 2,073 | 2,508 | 1,703 | 2,911 |
 | | 11f23a5 | 1,932 | 2,435 | 587 | 1,303 |
+| | With all the additions below | 2,314 | 2,671 | 627 | 1,143 |
 
-One seed each. Both save more than "capacity", since a longer queue makes larger batches. **The old rules kept their goodput too**, and 3 to 7% more of it. The gain is in the wait, and in having one rule.
+One seed each. Both save more than "capacity", since a longer queue makes larger batches. **The old rules kept their goodput too**. The gain is in the wait, and in having one rule.
 
 ## The rule
 
@@ -31,10 +33,12 @@ A queue must tell a **stall**, in which a server has died and nothing finishes f
 | A late queue admits 7 for each 8 that finish | A backlog of 16 s would take minutes to go. |
 | **Each write that finishes earns target / wait** | Kept (`Admission`). The wait settles at the target. Time spent stalled does not count, or catching up after a failure would look like overload. |
 
-Tests then forced four additions:
+Tests then forced these additions:
 
 - At ten times capacity a model queue drained below "late", opened fully, and waited 3.3 s again. It is now prompt only once it has also stopped refusing.
-- At 1.1 times, credit piled up while the wait rose to the target. It is capped at the queue's length.
+- At 1.1 times, credit piled up while the wait rose to the target. It is capped at the queue's length, or at what its stall had left. The length alone was too little: after a failure a queue nearly
+  empties, and then gets the other homes' backlog. Its greatest length was too much, and took the p99 under overload past 2 s.
+- The two queues of a write take turns at being the one that refuses, and each doubled again on its turn, for a p99 of 2.5 s. A queue that has refused lately may not.
 - When a server died at half of capacity, homes that had not stalled refused writes: the clients' backlog reached them as one burst. A queue that begins to drain may double.
   The old rule passed only because it never went below 1,000 writes.
 - Retries queued behind their own stuck changes and were answered `unavailable`, which sends a client round all replicas. Waiting behind a write now counts as joining its queue.

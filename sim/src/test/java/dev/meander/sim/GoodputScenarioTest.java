@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,7 +38,7 @@ class GoodputScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 6})
     void goodputHoldsAtThreeTimesCapacity(int servers) {
-        begin(servers);
+        begin(1, servers);
         int capacity = capacity();
         long elections = stage.cluster.total("elections_won");
 
@@ -62,9 +61,10 @@ class GoodputScenarioTest {
         end();
     }
 
-    @Test
-    void aServersDeathAtHalfOfCapacityRefusesNoWrite() {
-        begin(3);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aServersDeathAtHalfOfCapacityRefusesNoWrite(long seed) {
+        begin(seed, 3);
         int capacity = capacity();
         offer(capacity / 2, 2);
         Machine victim = stage.cluster.machines.getLast();
@@ -75,9 +75,9 @@ class GoodputScenarioTest {
         end();
     }
 
-    private void begin(int servers) {
+    private void begin(long seed, int servers) {
         // Splits and moves would count as elections.
-        stage = new Stage(1, servers, Map.of("range.hot-writes", "10000000", "placement.busy-ms", "1000"));
+        stage = new Stage(seed, servers, Map.of("range.hot-writes", "10000000", "placement.busy-ms", "1000"));
         clients = Stream.generate(() -> stage.cluster.addClient(options -> options))
                 .limit(4)
                 .toList();

@@ -34,6 +34,11 @@ final class Admission {
     private long drainingSinceNanos;
     /** While draining, how many more writes it may take. */
     private double credit;
+    /** The credit that it began to drain with. Unused credit adds up to no more than this, or its length. */
+    private int grace;
+
+    private long finishedNanos;
+    private long refusedNanos = Long.MIN_VALUE / 2;
     /** It has run out of credit since the last tick. */
     private boolean refused;
 
@@ -50,13 +55,19 @@ final class Admission {
         } else if (state == State.STUCK) {
             state = State.DRAINING;
         }
+        refusedNanos = refused ? finishedNanos : refusedNanos;
         refused = false;
-        // A queue that begins to drain may double, since the backlog of a failure elsewhere comes as a burst. Credit
-        // that is left unused never adds up to more.
-        credit = Math.max(state == State.STALLED ? length : Math.min(credit, length), SHORT - length);
+        // A queue that begins to drain may double, since the backlog of a failure elsewhere comes as a burst. One that
+        // has been refusing lately has met the same overload again.
+        if (state == State.STALLED) {
+            grace = finishedNanos - refusedNanos > stallNanos ? length : 0;
+            credit = grace;
+        }
+        credit = Math.max(Math.min(credit, Math.max(grace, length)), SHORT - length);
     }
 
     void finished(int writes, long beganNanos, long nowNanos) {
+        finishedNanos = nowNanos;
         if (state == State.STALLED && nowNanos - beganNanos > LATE_NANOS) {
             state = State.DRAINING;
             drainingSinceNanos = nowNanos;
