@@ -37,7 +37,6 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     private final Security security;
     private final PassLoop loop;
     private final ThreadPoolExecutor lookups;
-    private final Helpers helpers;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** The threads of its read links, which end with it. */
@@ -55,7 +54,6 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
                 new ArrayBlockingQueue<>(4096),
                 new DefaultThreadFactory(threadName + "-lookup", true));
         lookups.allowCoreThreadTimeOut(true);
-        this.helpers = new Helpers(new DefaultThreadFactory(threadName + "-helper", true));
     }
 
     /** Whatever a task or a link's handler throws goes to {@code onUncaught}, on the loop, which then carries on. */
@@ -121,11 +119,6 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     @Override
     public int processors() {
         return Runtime.getRuntime().availableProcessors();
-    }
-
-    @Override
-    public void runTogether(List<Runnable> tasks) {
-        helpers.run(tasks);
     }
 
     @Override
@@ -274,7 +267,6 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
         if (closed.compareAndSet(false, true)) {
             execute(() -> {
                 lookups.shutdownNow();
-                helpers.close();
                 children.forEach(NettyRuntime::beginClosing);
                 loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             });

@@ -1,6 +1,5 @@
 package dev.meander.protocol;
 
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -44,11 +43,6 @@ public interface Loop extends Executor {
     /** How many threads could run at once. */
     default int processors() {
         return 1;
-    }
-
-    /** From the loop only. Runs the tasks, on several threads if it has them, and returns when all have ended. */
-    default void runTogether(List<Runnable> tasks) {
-        tasks.forEach(Runnable::run);
     }
 
     void schedule(long delayNanos, Runnable task);

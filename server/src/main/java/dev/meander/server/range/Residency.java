@@ -77,8 +77,7 @@ final class Residency implements ReplicaHost.Memory {
         this.budget = services.settings().memoryBytes();
     }
 
-    @Override
-    public boolean isImporting() {
+    boolean isImporting() {
         return importing;
     }
 

@@ -1,0 +1,75 @@
+# One wait for a batch, and what a write still costs
+
+The aims were half the CPU and half the wait of 40a14a3 at thin load, 25 µs a move at full load, and a median of 15 ms over 2 ms round trips. **Only the last was met**, in the simulator.
+
+Real figures are from an otherwise idle virtual machine of 32 cores, whose servers share one disk. CPU is in µs for each write, over all servers, by thread, and leaves out the compiler.
+
+## Four timers in series
+
+A write waited for [the pulse](pulse.md), for [the pace](packets.md) of each of its eight rounds, and for two timers in the log. On 40a14a3, throw-away switches took turns of 2 s within one run. Each cell is CPU and then
+the median of six seconds' medians, in ms.
+
+| | 24 servers, 4,800 writes a second | 3 servers, 40,000 moves |
+|---|---|---|
+| As it was | 1,786: 5.6 | 76: 8.5 |
+| **The pulse alone** | 1,794: 6.9 | 78: 8.0 |
+| And one commit protocol: the leader syncs, then sends; a home's second follower is fed lazily | 1,493: 7.1 | 88 (17 of it a merge of runs): 9.8 |
+| And the ground's second follower applies before it syncs | 1,458: 6.5 | 74: 10.0 |
+| Only homes sync first | 1,635: 5.6 | 85: 8.5 |
+| No early commit, send before syncing, both second followers lazy | 1,509: 4.9 | |
+| Sync first, and no pulse | 1,526: 6.8 | 90: 9.2 |
+| Sync first, and a pulse of 4 ms | | 66: 13.4 |
+
+In the simulator, 24 servers with 1 ms each way and 40 µs a message, 600 writes a second each:
+
+| | Median, ms | p99, ms | Messages a write |
+|---|---|---|---|
+| 40a14a3 | 25.6 | 32.0 | 6.14 |
+| No wait at all | 12.4 | 15.0 | 8.41 |
+| **The pulse alone, 2 ms** | 13.7 | 17.0 | 7.17 |
+| The pulse alone, 4 ms | 15.7 | 20.1 | 6.17 |
+
+We had thought that packets could be saved only at every round. A pulse of 4 ms saves as many for a quarter of the added wait, so `Pacer` and the log's timers are gone. The price:
+
+- The thin median rose by 1.3 ms above, and by 0.7 in a run on a busy machine. We suspect the log's 0.2 ms of gathering, and did not separate it.
+- Where a message costs 130 µs (`sim/simulate surge 1 60 8000 300 5`), calm servers are 63% busy for 50%, and 92% for 72% under the crowd. Calm write p99 fell from 92 to 21 ms, searches' stayed, and no call failed.
+
+### Two commit protocols stay
+
+Every single protocol in the table saves a sixth of the thin CPU by relying on one follower, and so is as slow as that follower's disk. Syncing first also puts four syncs in series where there were two. The quickest row is unsafe as it stands: a
+leader's disk could go back by one sync unnoticed. Sending first everywhere needs twice the messages between replicas. So a leader still syncs first only where a round trip takes longer than a sync.
+
+## Thin load
+
+A write wakes loops 11 times, at about 110 µs each. The profile is flat: 40% in the kernel, and no Java method over 2%. We take it for cold caches. Two commits at the bare floor of 540 µs are already more than half of today's cost, so
+only fewer commits can halve it.
+
+| One write and sync, 1 ms apart, two runs | CPU, µs | Sleeps |
+|---|---|---|
+| Buffered, `fdatasync` | 125, 130 | 2.3 |
+| `O_DIRECT` and `O_DSYNC`, 4 KiB | 133, 105 | 2.3 |
+
+So direct I/O was not built. Nor was io_uring: this disk has no forced writes, so we expect a kernel thread to wait in place of ours. A quiet home's entry for "done" stays too, since a home with one write a second never logs it.
+
+## Full load
+
+Three servers, 2 million items, moves only, one run each. The loops are saturated at 80,000 a second, so their CPU is the same in every row, and a saving shows as a shorter queue.
+
+| Commit | | 80,000: loops, all | p50 / p99, ms | 40,000: loops, all | p50 / p99, ms |
+|---|---|---|---|---|---|
+| 40a14a3 | | 35, 51 | 110 / 438 | 67, 82 | 10.9 / 26 |
+| 4b10575 | Other work | 37, 51 | 98 / 330 | 67, 90 | 11.8 / 27 |
+| 9eaecf8 | Receipts hashed, rows fetched ahead, pending changes by version, notes by bucket | 36, 49 | 54 / 162 | 67, 87 | 11.8 / 33 |
+| fb0c3c7 | Admission, query threads, other work | 36, 51 | 68 / 222 | 67, 89 | 12.3 / 31 |
+| a02a47e | The pulse alone | 36, 53 | 68 / 232 | 67, 89 | 10.6 / 29 |
+| 6acecb5 | Applying on four threads | 34, 58 | 87 / 307 | 66, 101 | 9.9 / 25 |
+
+The changes of 9eaecf8 were timed together. In profiles, receipts and rows went from 9% of the loop to 7, pending changes from 5 to 2, and the search of notes from 3.5 to 1.5.
+
+What is left of the loops at saturation: applying on the ground 33%, at home 13%, sockets 11%, parsing and writing messages about 10%. Applying alone is 17 µs, and checkpoints and merges 10 more, so 25 µs is out of reach of the write path. Keeping a batch as
+its bytes could save a part of that 10%, and was not built.
+
+### Applying on several threads lost
+
+6acecb5 had up to three threads apply different ranges' entries while the loop took part and waited. It cost 8 to 10 µs more a write, and the queue at 80,000 was no shorter. We suspect that a round's work, a few hundred µs,
+is too little: rounds end every 0.3 ms, and a helper must first wake. It was not measured beside searches, where it would also hide the waits for row locks. Lifting the limit needs loops that own their ranges.
