@@ -318,6 +318,8 @@ public final class HomeState implements RangeState {
         Key key = name.homeKey();
         if (table != null) {
             table.put(key.cell(), name.bytes(), row);
+        } else if (row.deadline() != 0) {
+            earliestDeadline = Math.min(earliestDeadline, row.deadline());
         }
         changes.putRow(key, name.bytes(), row.encode());
     }

@@ -86,6 +86,19 @@ class HomeStateTest {
         assertThat(run(write(2, deleted), 5).getVersion()).isGreaterThan(deleted);
     }
 
+    @Test
+    void aDeadlineThatIsSetWithoutTheRowsComesDue() {
+        home.evict();
+        apply(HomeBatch.newBuilder()
+                .setFresh(true)
+                .setLatestMs(5000)
+                .addWrites(write(1, 100).setTtlMs(1000))
+                .addCells(5));
+
+        assertThat(home.mayBeDue(5999)).isFalse();
+        assertThat(home.mayBeDue(6000)).isTrue();
+    }
+
     private static Write.Builder write(long client, long stamp) {
         return Write.newBuilder().setName(BIKE.toWire()).setClient(client).setStamp(stamp);
     }
