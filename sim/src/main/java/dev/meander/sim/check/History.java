@@ -37,12 +37,14 @@ public final class History {
         reads.add(read);
     }
 
-    /** Whether some write of the item has an unknown outcome and has never been seen, and so may yet happen. */
-    public boolean mayYetChange(Name name) {
+    /** The item's writes that have an unknown outcome and have never been seen, and so may yet happen. */
+    public List<Change> mayYetHappen(Name name) {
         Timeline timeline = items.get(name);
-        return timeline != null
-                && timeline.changes.stream()
-                        .anyMatch(change -> change.outcome == Change.Outcome.UNKNOWN && change.version == 0);
+        return timeline == null
+                ? List.of()
+                : timeline.changes.stream()
+                        .filter(change -> change.outcome == Change.Outcome.UNKNOWN && change.version == 0)
+                        .toList();
     }
 
     public Set<Name> names() {

@@ -83,11 +83,20 @@ public final class Disaster {
             boolean owed = item.timeLeft() == null
                     && left.contains(new Stored(Name.of(item).stored(), item.version()));
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
-            // An old copy of a home may hold a write that the cluster had dropped, and whose outcome stayed unknown.
-            if (owed && !after.contains(item) && !cluster.history.mayYetChange(Name.of(item))) {
+            if (owed && !after.contains(item) && !mayHaveChanged(Name.of(item), after)) {
                 throw new Violation("copy not used", item + " was on a disk, and is not served" + cluster.describe());
             }
         }
+    }
+
+    /**
+     * An old copy of a home may hold a write that the cluster had dropped, and whose outcome stayed unknown. Only a delete
+     * or a deadline lets the item be missing.
+     */
+    private boolean mayHaveChanged(Name name, Set<Item> served) {
+        boolean present = served.stream().map(Name::of).anyMatch(name::equals);
+        return cluster.history.mayYetHappen(name).stream()
+                .anyMatch(change -> present || change.isDelete() || change.details.ttlMillis() > 0);
     }
 
     private void spoil(Machine machine, List<RangeDescriptor> ranges) {
