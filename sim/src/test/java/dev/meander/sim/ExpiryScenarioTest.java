@@ -89,6 +89,24 @@ class ExpiryScenarioTest {
         stage.finish();
     }
 
+    /** As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. */
+    @Test
+    void aDeadlineCountsFromAfterAPauseThatStoppedTheClocks() {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 600);
+        List<Runnable> resumes = stage.cluster.machines.stream()
+                .map(machine -> machine.computer.suspend())
+                .toList();
+        stage.world.runFor(60 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(60 * SECONDS));
+        resumes.forEach(Runnable::run);
+        write(stage, 1, null, 30);
+        stage.world.runFor(28 * SECONDS);
+        assertThat(items(stage)).extracting(Item::id).containsExactlyInAnyOrder("b0", "b1");
+        stage.world.runFor(8 * SECONDS);
+        assertThat(items(stage)).extracting(Item::id).containsExactly("b0");
+    }
+
     /** The delete of an expired item waits its turn behind the renewal, and must then find nothing to do. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -108,20 +108,20 @@ final class Turn implements GroundCaller.Sender {
         long origin = home.state.table().cell(name);
         originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
         fresh = origin == HomeRow.NOWHERE && !home.state.table().has(name);
-        if (write.getTtlMs() > 0 && home.services.wallClock().latestMillis() == 0) {
+        if (write.getTtlMs() > 0 && !home.services.wallClock().isCurrent()) {
             awaitTime(next);
         } else {
             check(origin);
         }
     }
 
-    /** A server learns the time within a second or so of starting. */
+    /** A server learns the time within a second or so of starting, or of a pause that stopped its clock. */
     private void awaitTime(Request next) {
         long since = waitingNanos;
         home.services.loop().schedule(TIME_POLL_NANOS, () -> {
             if (!home.isCurrent()) {
                 home.end();
-            } else if (home.services.wallClock().latestMillis() != 0 && home.isReady()) {
+            } else if (home.services.wallClock().isCurrent() && home.isReady()) {
                 begin(next);
             } else if (home.services.loop().nanos() - since
                     < home.services.map().failover().stuckNanos()) {
