@@ -19,7 +19,7 @@ Whole names would be exact, but a count of 200 million UUIDs would hold 10 GB. G
 | 60,000 | 41 ns, 14.7 bytes | 46 ns, 27.9 bytes |
 | 4.5 million | 93 ns, 13.0 bytes | 131 ns, 24.5 bytes |
 
-An answer of one reply, the usual case, computes no SipHash.
+An answer of one reply, the usual case, computes no SipHash. The table has since become [pooled pages](client-threads.md), of 20 to 40 bytes a name.
 
 ## The stored hash
 
