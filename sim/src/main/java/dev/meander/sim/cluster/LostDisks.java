@@ -11,6 +11,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Calls the operator when disks that are truly lost keep a cluster from healing, and on no other account. */
 public final class LostDisks {
@@ -42,6 +43,7 @@ public final class LostDisks {
                                 !usable.containsAll(machine.host().diskState().getAwaitedList()))
                 || cluster.everKnown().routes(Span.ALL).stream()
                         .anyMatch(route -> lacksMajority(route.range().getMembers(), usable)
+                                || lacksMajority(votersAfterMove(route.range()), usable)
                                 || isInDoubtForGood(cluster, route.range(), usable));
     }
 
@@ -50,6 +52,16 @@ public final class LostDisks {
         List<Machine> holders = cluster.holders(range);
         return !Wire.replicas(range.getMembers()).stream().map(Ids::nodeOf).allMatch(usable::contains)
                 && holders.stream().anyMatch(machine -> machine.torn || machine.isDamaged());
+    }
+
+    /** They count from the moment that the swap is logged, which no descriptor shows if it cannot commit. */
+    private static List<Long> votersAfterMove(RangeDescriptor range) {
+        return range.getJoining() == 0
+                ? List.of()
+                : Stream.concat(range.getMembers().getVotersList().stream(), Stream.of(range.getJoining()))
+                        .filter(voter -> voter != range.getLeaving())
+                        .distinct()
+                        .toList();
     }
 
     private static boolean lacksMajority(Members members, Set<Long> usable) {
