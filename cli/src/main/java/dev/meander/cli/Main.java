@@ -47,6 +47,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LayerCommands.Drop.class,
             ImportCommand.class,
             ExportCommand.class,
+            BackupCommands.Save.class,
+            BackupCommands.Load.class,
             StatusCommand.class,
             DrainCommand.class,
             RecoverCommand.class,

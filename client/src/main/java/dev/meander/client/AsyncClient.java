@@ -1,6 +1,7 @@
 package dev.meander.client;
 
 import dev.meander.geo.Geo;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
@@ -161,15 +162,25 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Every item of these layers (none means all). An item that exists throughout comes exactly once. */
     public Pages<List<Item>> export(Collection<String> layers) {
+        return export(layers, 0, 1);
+    }
+
+    /**
+     * One of so many slices of an export, from 0. An item's slice follows from its layer and id alone, so slices may be
+     * read at different times and by different clients.
+     */
+    public Pages<List<Item>> export(Collection<String> layers, int slice, int slices) {
         Set<String> wanted = Set.copyOf(layers);
         return pages((scope, pages) -> {
+            Span homes;
             try {
+                homes = Export.slice(slice, slices);
                 wanted.forEach(Checks::layer);
             } catch (MeanderException e) {
                 scope.fail(e);
                 return;
             }
-            new Export(scope, wanted, pages).start();
+            new Export(scope, wanted, homes, pages).start();
         });
     }
 

@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Fetched;
@@ -9,6 +10,7 @@ import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,22 +29,38 @@ final class Export {
 
     private final Scope scope;
     private final Set<String> layers;
+    private final Span homes;
     private final PageQueue<List<Item>> pages;
     private final List<Fetch> fetches = new ArrayList<>();
     /** Items that were no longer where their home had said. */
     private final ArrayDeque<ItemName> moved = new ArrayDeque<>();
 
-    private Key from = Key.FIRST_HOME;
+    private Key from;
     /** The last name listed, if a page has ended among the names of the key {@link #from}. */
     private ByteString after = ByteString.EMPTY;
 
     private boolean locating;
     private int gets;
 
-    Export(Scope scope, Set<String> layers, PageQueue<List<Item>> pages) {
+    Export(Scope scope, Set<String> layers, Span homes, PageQueue<List<Item>> pages) {
         this.scope = scope;
         this.layers = layers;
+        this.homes = homes;
+        this.from = homes.start();
         this.pages = pages;
+    }
+
+    /** One of so many equal runs of home keys, from 0. Equal fractions give equal borders. */
+    static Span slice(int slice, int slices) {
+        if (slice < 0 || slice >= slices) {
+            throw Checks.invalid("there is no slice " + slice + " of " + slices + "; they count from 0");
+        }
+        return new Span(border(slice, slices), border(slice + 1, slices));
+    }
+
+    private static Key border(int slice, int slices) {
+        BigInteger offset = BigInteger.valueOf(slice).shiftLeft(Key.FACE_SHIFT).divide(BigInteger.valueOf(slices));
+        return new Key(Key.FIRST_HOME.cell() + offset.longValueExact(), 0);
     }
 
     void start() {
@@ -68,7 +86,7 @@ final class Export {
         if (scope.hasEnded() || locating || !moved.isEmpty()) {
             return;
         }
-        if (!from.isBefore(Key.CONTROL)) {
+        if (!from.isBefore(homes.end())) {
             if (fetches.isEmpty() && gets == 0) {
                 pages.finish(List.of());
             }
@@ -116,7 +134,7 @@ final class Export {
     }
 
     private boolean isWanted(ItemName name) {
-        return layers.isEmpty() || layers.contains(name.layer());
+        return homes.contains(name.homeKey()) && (layers.isEmpty() || layers.contains(name.layer()));
     }
 
     private final class PageFetch extends Fetch {

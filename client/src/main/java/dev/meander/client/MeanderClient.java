@@ -144,6 +144,10 @@ public final class MeanderClient implements AutoCloseable {
         read(async.export(layers), onPage);
     }
 
+    public void export(Collection<String> layers, int slice, int slices, Consumer<List<Item>> onPage) {
+        read(async.export(layers, slice, slices), onPage);
+    }
+
     public <T> T readMap(Function<ClusterMap, T> reader) {
         await(async::ready);
         return await(() -> async.readMap(reader));

@@ -53,12 +53,21 @@ public final class Loader implements Consumer<Row> {
         CompletableFuture<List<Outcome>> batch(List<Write> writes);
     }
 
+    /** Words the failure of a load whose rows are saved up to, but not with, this line. */
+    public interface Stopped {
+        String at(long line, String why);
+    }
+
+    private static final Stopped IMPORT = (line, why) -> "stopped at line " + line + ": " + why
+            + ". The rows before it are saved, and it is safe to import the file again";
+
     private record Batch(List<Queued> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
 
     private record Name(String layer, String id) {}
 
     private final List<Sender> senders;
     private final Duration patience;
+    private final Stopped stopped;
     private final int batchRows;
     private final int maxWindow;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
@@ -78,10 +87,19 @@ public final class Loader implements Consumer<Row> {
      * @param servers in the cluster
      */
     public Loader(List<Sender> senders, int servers) {
-        this(senders, servers, patienceFor(servers));
+        this(senders, servers, IMPORT);
+    }
+
+    public Loader(List<Sender> senders, int servers, Stopped stopped) {
+        this(senders, servers, patienceFor(servers), stopped);
     }
 
     Loader(List<Sender> senders, int servers, Duration patience) {
+        this(senders, servers, patience, IMPORT);
+    }
+
+    private Loader(List<Sender> senders, int servers, Duration patience, Stopped stopped) {
+        this.stopped = stopped;
         this.senders = List.copyOf(senders);
         senders.forEach(sender -> filling.add(new ArrayList<>()));
         this.patience = patience;
@@ -188,10 +206,7 @@ public final class Loader implements Consumer<Row> {
                         .mapToLong(Queued::line)
                         .min()
                         .orElseThrow();
-                throw new MeanderException(
-                        error.code(),
-                        "stopped at line " + line + ": " + error.getMessage() + ". The rows before it are saved, and"
-                                + " it is safe to import the file again");
+                throw new MeanderException(error.code(), stopped.at(line, String.valueOf(error.getMessage())));
             }
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMillis));
             retried += failed.size();
@@ -228,7 +243,7 @@ public final class Loader implements Consumer<Row> {
     }
 
     /** A put that is repeated does no harm, so one in doubt is retried too. */
-    private static boolean isPassing(ErrorCode code) {
+    static boolean isPassing(ErrorCode code) {
         return code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
     }
 }

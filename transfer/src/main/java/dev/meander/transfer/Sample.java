@@ -21,7 +21,7 @@ import java.util.SplittableRandom;
  * @param items about how many rows the whole file has
  */
 public record Sample(List<Entry> entries, long items) {
-    static final int SIZE = 30_000;
+    public static final int SIZE = 30_000;
 
     /** A smaller file is read whole in under a second. */
     static final long MIN_SEEK_BYTES = 32 << 20;
@@ -31,7 +31,7 @@ public record Sample(List<Entry> entries, long items) {
 
     /** A row without its value, which may be large. */
     public record Entry(Write place, int bytes) {
-        static Entry of(Row row) {
+        public static Entry of(Row row) {
             return new Entry(Write.put(row.layer(), row.id(), row.lat(), row.lon(), new byte[0]), row.bytes());
         }
     }

@@ -1,0 +1,141 @@
+package dev.meander.cli;
+
+import dev.meander.client.MeanderClient;
+import dev.meander.transfer.backup.Backup;
+import dev.meander.transfer.backup.Contents;
+import dev.meander.transfer.backup.Restore;
+import dev.meander.transfer.backup.Share;
+import dev.meander.transfer.backup.Tally;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Backup and restore. */
+final class BackupCommands {
+    private BackupCommands() {}
+
+    abstract static class OnFolder extends ClientCommand {
+        private static final int MAX_THREADS = 256;
+
+        @Parameters(paramLabel = "DIR", description = "The backup's folder.")
+        Path dir = Path.of("");
+
+        @Option(names = "--share", paramLabel = "K/N", description = "Do only share K of N, as one of N machines.")
+        private String share = Share.WHOLE.toString();
+
+        @Option(
+                names = "--threads",
+                paramLabel = "N",
+                description = "Parts in progress at once. Default: a quarter of the cores, from 2 to 8.")
+        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+
+        final Tally tally = new Tally();
+
+        abstract void run(Share own) throws IOException;
+
+        @Override
+        public final Integer call() throws IOException {
+            if (threads < 1 || threads > MAX_THREADS) {
+                throw new IllegalArgumentException("--threads is from 1 to " + MAX_THREADS + ", not " + threads);
+            }
+            run(Share.parse(share));
+            return Exit.OK;
+        }
+
+        final MeanderClient connect() {
+            return cluster.connect(cluster.clientOptions().withThreads(1));
+        }
+
+        final Progress progress() {
+            return new Progress(terminal(), tally::items, tally::fraction);
+        }
+
+        final void report(String text, Map<String, ?> figures) {
+            if (json) {
+                terminal().printJson(figures);
+            } else {
+                terminal().print(text);
+            }
+        }
+
+        static String size(long items, long bytes, int parts) {
+            return Terminal.number(items) + (items == 1 ? " item" : " items") + " in " + Terminal.number(parts)
+                    + " parts, " + Terminal.decimal(bytes / 1e6, 1) + " MB";
+        }
+    }
+
+    @Command(name = "backup", description = "Back up a live cluster into a new folder. Run it again to resume.")
+    static final class Save extends OnFolder {
+        @Override
+        void run(Share own) throws IOException {
+            Progress progress = progress();
+            Backup.Result held;
+            try (progress) {
+                held = new Backup(dir, own, this::connect, tally, terminal()::say).run(threads);
+            }
+            report(
+                    "Backed up " + progress.summary(tally.items()) + ". "
+                            + (own.of() == 1 ? "The backup" : "Share " + own) + " is whole: "
+                            + size(held.items(), held.bytes(), held.parts()) + ".",
+                    Map.of(
+                            "items", held.items(),
+                            "bytes", held.bytes(),
+                            "parts", held.parts(),
+                            "copied", tally.items(),
+                            "seconds", progress.seconds()));
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Check a backup and load it into an empty cluster. Run it again to resume.")
+    static final class Load extends OnFolder {
+        @Option(names = "--dry-run", description = "Only check the backup. Needs no cluster.")
+        private boolean dryRun;
+
+        @Override
+        void run(Share own) throws IOException {
+            if (!dryRun) {
+                // Checking may take minutes, so a cluster that is misnamed or down fails first.
+                try (MeanderClient client = connect()) {
+                    client.async().ready().join();
+                }
+            }
+            Contents backup = Contents.check(dir, threads);
+            String whole = "The backup is whole: " + size(backup.items(), backup.bytes(), backup.parts())
+                    + ", taken from " + backup.started() + " to " + backup.finished() + ".";
+            if (dryRun) {
+                report(
+                        whole,
+                        Map.of(
+                                "items", backup.items(),
+                                "bytes", backup.bytes(),
+                                "parts", backup.parts(),
+                                "started", backup.started().toString(),
+                                "finished", backup.finished().toString()));
+            } else {
+                terminal().say(whole);
+                load(backup, own);
+            }
+        }
+
+        private void load(Contents backup, Share own) throws IOException {
+            Progress progress = progress();
+            int left;
+            try (progress) {
+                left = new Restore(backup, own, this::connect, tally, terminal()::say).run(threads);
+            }
+            report(
+                    "Restored " + progress.summary(tally.items()) + ". "
+                            + (left == 0 ? "The restore is complete." : "Parts left to other shares: " + left + "."),
+                    Map.of(
+                            "items", backup.items(),
+                            "copied", tally.items(),
+                            "complete", left == 0,
+                            "seconds", progress.seconds()));
+        }
+    }
+}

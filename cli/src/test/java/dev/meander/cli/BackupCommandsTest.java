@@ -1,0 +1,338 @@
+package dev.meander.cli;
+
+import static dev.meander.cli.Run.meander;
+import static dev.meander.cli.Run.on;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Item;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import dev.meander.launch.LocalCluster;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** From three real servers into one. */
+@Timeout(300)
+class BackupCommandsTest {
+    private static final int STILL = 30_000;
+    private static final int MOVERS = 2000;
+    private static final int ODD = 4;
+    private static final int ITEMS = STILL + MOVERS + ODD;
+    private static final String LEDGER = "meander-restore";
+
+    @TempDir
+    static Path clusters;
+
+    private static LocalCluster source;
+    private static LocalCluster target;
+    private static MeanderClient from;
+    private static MeanderClient to;
+    private static Path good;
+
+    @TempDir
+    Path dir;
+
+    private final List<Process> started = new ArrayList<>();
+
+    @BeforeAll
+    static void start() {
+        source = LocalCluster.create(clusters.resolve("source"), 3, Map.of("range.max-items", "5000"));
+        target = LocalCluster.create(clusters.resolve("target"), 1, Map.of());
+        source.start();
+        target.start();
+        from = source.connect();
+        to = target.connect();
+        Random random = new Random(1);
+        byte[] large = new byte[1 << 20];
+        random.nextBytes(large);
+        List<Write> writes = new ArrayList<>(anywhere("still", STILL, random));
+        writes.addAll(anywhere("movers", MOVERS, random));
+        writes.add(Write.put("odd", "large", -90, 180, large));
+        writes.add(Write.put("odd", "=\"Zürich\"\n\0😀", -0.0, Double.MIN_VALUE, new byte[0]));
+        writes.add(Write.put("odd", "fields", 1, 2, new byte[0])
+                .fields(Map.of("n", 0.1, "whole", 7, "yes", true, "text", "true")));
+        writes.add(Write.put("odd", "expires", 1, 2, new byte[0]).ttl(Duration.ofHours(1)));
+        assertThat(from.batch(writes)).allMatch(Outcome::saved);
+        good = clusters.resolve("good");
+        on(source.dir(), "backup", good).ok();
+    }
+
+    @AfterEach
+    void emptyTheTarget() {
+        started.forEach(Process::destroyForcibly);
+        to.layers().keySet().forEach(to::dropLayer);
+    }
+
+    @AfterAll
+    static void stop() {
+        source.kill();
+        target.kill();
+        from.close();
+        to.close();
+    }
+
+    @Test
+    void sharesThatRunAtOnceKeepEveryByteFieldAndTimeLeft() {
+        inShares(3, source, "backup");
+        assertThat(inShares(2, target, "restore"))
+                .filteredOn(result -> result.get("complete").asBoolean())
+                .hasSize(1);
+        assertThat(items(to)).isEqualTo(items(from));
+        assertThat(to.get("odd", "expires").orElseThrow().timeLeft())
+                .isBetween(Duration.ofMinutes(45), Duration.ofHours(1));
+        assertThat(to.get("odd", "fields").orElseThrow().timeLeft()).isNull();
+        assertThat(on(target.dir(), "near", 0, 0, "30000km", "--count").ok().out())
+                .isEqualTo(ITEMS + "\n");
+    }
+
+    @Test
+    void aKilledBackupResumesAndMissesNoMover() throws Exception {
+        AtomicBoolean moving = new AtomicBoolean(true);
+        AtomicInteger rounds = new AtomicInteger();
+        CompletableFuture<Void> mover = CompletableFuture.runAsync(() -> {
+            while (moving.get()) {
+                assertThat(from.batch(anywhere("movers", MOVERS, new Random(rounds.get()))))
+                        .allMatch(Outcome::saved);
+                rounds.incrementAndGet();
+            }
+        });
+        try {
+            Process backup = spawn(source, "backup", dir);
+            await(backup, () -> parts().size() >= 3);
+            backup.destroyForcibly().waitFor();
+            on(target.dir(), "restore", dir).exits(Exit.INVALID, "not finished");
+            on(target.dir(), "backup", dir).exits(Exit.INVALID, "another cluster");
+            flipBit(parts().getFirst(), 20);
+            for (int round = rounds.get(); rounds.get() < round + 2 && !mover.isDone(); ) {
+                Thread.sleep(10);
+            }
+            JsonNode resumed = on(source.dir(), "backup", dir, "--json")
+                    .exits(Exit.OK, "Resuming")
+                    .json();
+            assertThat(resumed.get("items").asInt()).isEqualTo(ITEMS);
+            assertThat(resumed.get("copied").asInt()).isBetween(1, ITEMS - 1);
+        } finally {
+            moving.set(false);
+            mover.join();
+        }
+        assertThat(files(dir)).hasSize(parts().size() + 1);
+        on(target.dir(), "restore", dir).ok();
+        assertThat(to.layers()).isEqualTo(from.layers());
+        to.export(
+                List.of("movers"),
+                page -> assertThat(page).allMatch(item -> item.text().equals(item.lat() + "," + item.lon())));
+    }
+
+    @Test
+    void aKilledRestoreResumesButNoOtherBackupMayJoinIt() throws Exception {
+        Process restore = spawn(target, "restore", good);
+        await(
+                restore,
+                () -> to.get(LEDGER, "progress")
+                        .filter(ledger -> ledger.value().length > 0)
+                        .isPresent());
+        restore.destroyForcibly().waitFor();
+        on(target.dir(), "backup", dir).exits(Exit.CONFLICT, "partly restored");
+        on(source.dir(), "backup", dir).ok();
+        on(target.dir(), "restore", dir).exits(Exit.CONFLICT, "another backup");
+
+        JsonNode resumed = on(target.dir(), "restore", good, "--json")
+                .exits(Exit.OK, "Resuming")
+                .json();
+        assertThat(resumed.get("copied").asInt()).isBetween(1, ITEMS - 1);
+        assertThat(to.layers()).isEqualTo(from.layers());
+        on(target.dir(), "restore", good).exits(Exit.CONFLICT, "needs an empty one");
+    }
+
+    @Test
+    void aRestoreWhoseItemsWereDeletedDoesNotPassForComplete() {
+        assertThat(on(target.dir(), "restore", good, "--share=1/2").ok().out()).contains("left to other shares: 8");
+        to.dropLayer("still");
+        on(target.dir(), "restore", good, "--share=2/2").exits(Exit.CONFLICT, "deleted meanwhile");
+    }
+
+    @Test
+    void aDamagedBackupIsRefusedBeforeAnythingIsWritten() throws IOException {
+        PathUtils.copyDirectory(good, dir);
+        meander("restore", dir, "--dry-run").ok();
+        for (Path file : List.of(dir.resolve("part-00015"), dir.resolve("manifest.json"))) {
+            String name = file.getFileName().toString();
+            byte[] whole = Files.readAllBytes(file);
+            for (int at : new int[] {0, whole.length / 2, whole.length - 41, whole.length - 1}) {
+                flipBit(file, at);
+                assertRefused(name + " is damaged");
+                Files.write(file, Arrays.copyOf(whole, at));
+                assertRefused(name + " is damaged");
+                Files.write(file, whole);
+            }
+            Files.write(file, Arrays.copyOf(whole, whole.length + 1));
+            assertRefused(name + " is damaged");
+            Files.write(file, Files.readAllBytes(dir.resolve("part-00003")));
+            assertRefused(name + " is damaged");
+            Files.delete(file);
+            assertRefused(name);
+            Files.write(file, whole);
+        }
+    }
+
+    @Test
+    void aShareThatIsMissingOrOfAnotherClusterIsRefused(@TempDir Path other) throws IOException {
+        on(source.dir(), "backup", dir, "--share=1/2").ok();
+        assertRefused("lacks share 2/2");
+        on(source.dir(), "backup", dir, "--share=2/3").exits(Exit.INVALID, "shares are of 2");
+        on(target.dir(), "backup", other, "--share=2/2").ok();
+        PathUtils.copyDirectory(other, dir);
+        assertRefused("different backups");
+    }
+
+    @Test
+    void aClusterWithOneItemIsRefused() {
+        to.put("mine", "one", 1, 2, new byte[0]);
+        on(target.dir(), "restore", good).exits(Exit.CONFLICT, "has 1 item,");
+        assertThat(to.layers()).isEqualTo(Map.of("mine", 1L));
+    }
+
+    @Test
+    void anEmptyClusterHasABackupToo() {
+        on(target.dir(), "backup", dir.resolve("new/folder")).ok();
+        assertThat(on(target.dir(), "restore", dir.resolve("new/folder")).ok().out())
+                .contains("Restored 0 items", "complete");
+        assertThat(to.layers()).isEmpty();
+    }
+
+    @Test
+    void aFolderThatHoldsSomethingElseIsLeftAlone() throws IOException {
+        Path notes = Files.writeString(dir.resolve("notes.txt"), "mine");
+        on(source.dir(), "backup", dir).exits(Exit.INVALID, "notes.txt");
+        on(source.dir(), "backup", notes).exits(Exit.INVALID, "not a folder");
+        assertRefused("holds no backup");
+        Path manifest = Files.move(notes, dir.resolve("manifest.json"));
+        on(source.dir(), "backup", dir).exits(Exit.INVALID, "not the manifest of a backup");
+        Path part = Files.move(manifest, dir.resolve("part-00000"));
+        on(source.dir(), "backup", dir).exits(Exit.INVALID, "without their manifest.json");
+        assertThat(files(dir)).containsExactly(part);
+        assertThat(part).hasContent("mine");
+        on(source.dir(), "backup", good).exits(Exit.INVALID, "already holds a backup");
+        on(source.dir(), "backup", dir, "--share=3/2").exits(Exit.INVALID, "K/N");
+        on(source.dir(), "backup", dir, "--threads=0").exits(Exit.INVALID, "--threads");
+    }
+
+    private void assertRefused(String saying) {
+        on(target.dir(), "restore", dir).exits(Exit.INVALID, saying);
+        assertThat(to.layers()).isEmpty();
+    }
+
+    private List<JsonNode> inShares(int shares, LocalCluster cluster, String command) {
+        List<CompletableFuture<Run>> runs = IntStream.rangeClosed(1, shares)
+                .mapToObj(share -> CompletableFuture.supplyAsync(
+                        () -> on(
+                                cluster.dir(),
+                                command,
+                                dir,
+                                "--json",
+                                "--threads=2",
+                                "--share=" + share + "/" + shares),
+                        Thread.ofPlatform()::start))
+                .toList();
+        return runs.stream().map(run -> run.join().ok().json()).toList();
+    }
+
+    /** Interpreted, so that it is far from its end when it is killed. */
+    private Process spawn(LocalCluster cluster, String command, Path folder) throws IOException {
+        started.add(new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx256m",
+                        "-Xint",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        command,
+                        folder.toString(),
+                        "--threads=1",
+                        "--cluster=" + cluster.dir())
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start());
+        return started.getLast();
+    }
+
+    private static void await(Process process, Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            assertThat(process.isAlive()).isTrue();
+            Thread.sleep(5);
+        }
+    }
+
+    private List<Path> parts() throws IOException {
+        return files(dir).stream()
+                .filter(file -> file.getFileName().toString().matches("part-[0-9]+"))
+                .toList();
+    }
+
+    private static List<Path> files(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        }
+    }
+
+    private static void flipBit(Path file, int at) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[at] = (byte) (bytes[at] ^ 1);
+        Files.write(file, bytes);
+    }
+
+    /** Each value names its item's position. */
+    private static List<Write> anywhere(String layer, int count, Random random) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> {
+                    double lat = random.nextDouble(-90, 90);
+                    double lon = random.nextDouble(-180, 180);
+                    return Write.put(layer, "id" + id, lat, lon, (lat + "," + lon).getBytes(UTF_8));
+                })
+                .toList();
+    }
+
+    /** By name, without their versions. */
+    private static Map<String, Item> items(MeanderClient client) {
+        Map<String, Item> items = new HashMap<>();
+        client.export(
+                List.of(),
+                page -> page.forEach(item -> items.put(
+                        item.layer() + "/" + item.id(),
+                        new Item(
+                                item.layer(),
+                                item.id(),
+                                item.lat(),
+                                item.lon(),
+                                item.value(),
+                                0,
+                                item.fields(),
+                                null))));
+        return items;
+    }
+}

@@ -1,0 +1,183 @@
+package dev.meander.transfer.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
+import dev.meander.transfer.Retry;
+import dev.meander.wire.ClusterStatus;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Writes one share of a backup, or the parts that an interrupted run has left to do. */
+public final class Backup {
+    /** A part is the most that an interruption undoes for each thread. */
+    private static final long PART_ITEMS = 250_000;
+
+    /** As the servers count them, over all replicas. */
+    private static final long PART_STORED_BYTES = 256 << 20;
+
+    private static final int MIN_PARTS = 16;
+    private static final int MAX_PARTS = 1 << 16;
+
+    /** What the share holds, with the parts of earlier runs. */
+    public record Result(long items, long bytes, int parts) {}
+
+    private final Path dir;
+    private final Share share;
+    private final Supplier<MeanderClient> connect;
+    private final Tally tally;
+    private final Consumer<String> notes;
+
+    public Backup(Path dir, Share share, Supplier<MeanderClient> connect, Tally tally, Consumer<String> notes) {
+        this.dir = dir;
+        this.share = share;
+        this.connect = connect;
+        this.tally = tally;
+        this.notes = notes;
+    }
+
+    /** @throws IllegalArgumentException if the folder holds anything but this backup, unfinished */
+    public Result run(int threads) throws IOException {
+        refuseStrangers();
+        try (MeanderClient client = connect.get()) {
+            List<String> servers = Manifest.serversOf(client);
+            Map<String, Long> layers = client.layers();
+            if (layers.containsKey(Ledger.LAYER)) {
+                throw new MeanderException(
+                        ErrorCode.CONFLICT,
+                        "the cluster is only partly restored, as its layer " + Ledger.LAYER
+                                + " shows. Finish the restore, or drop that layer to back up what is there");
+            }
+            long items = layers.values().stream().mapToLong(Long::longValue).sum();
+            begun(servers);
+            Files.createDirectories(dir);
+            Path lockFile = dir.resolve(share.lockFile());
+            try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+                if (lock.tryLock() == null) {
+                    throw new IllegalArgumentException("another process is writing this backup in " + dir);
+                }
+                // Again, since another process may have had the lock meanwhile.
+                Optional<Manifest> begun = begun(servers);
+                Manifest plan = begun.orElseGet(() -> Manifest.plan(share, servers, partsFor(items, client.status())));
+                removePartialFiles();
+                if (begun.isPresent()) {
+                    notes.accept("Resuming the backup that began at " + plan.started() + ".");
+                } else {
+                    plan.write(dir);
+                }
+                List<Part.Summary> parts = complete(plan, threads, items / share.of(), new Retry(servers.size()));
+                plan.finish(parts).write(dir);
+                Files.delete(lockFile);
+                return new Result(
+                        parts.stream().mapToLong(Part.Summary::items).sum(),
+                        parts.stream().mapToLong(Part.Summary::bytes).sum(),
+                        parts.size());
+            }
+        }
+    }
+
+    private void refuseStrangers() throws IOException {
+        if (!Files.exists(dir)) {
+            return;
+        }
+        for (String file : Contents.files(dir)) {
+            Optional<Share> owner = Share.owning(file);
+            // The root of a file system has that folder.
+            if (owner.isEmpty() && !file.equals("lost+found")) {
+                throw refusal("holds other things, such as " + file);
+            }
+            if (owner.isPresent() && owner.get().of() != share.of()) {
+                throw refusal(
+                        "holds a backup whose shares are of " + owner.get().of() + ", not " + share.of());
+            }
+        }
+    }
+
+    /** This share's plan, if it has one. Refuses a folder in which this cluster's backup cannot go on. */
+    private Optional<Manifest> begun(List<String> servers) throws IOException {
+        List<String> files = Files.exists(dir) ? Contents.files(dir) : List.of();
+        List<Manifest> manifests = Contents.manifests(dir, files);
+        if (!manifests.stream().allMatch(manifest -> manifest.isOfCluster(servers))) {
+            throw refusal("holds a backup of another cluster");
+        }
+        Optional<Manifest> own =
+                manifests.stream().filter(other -> other.share().equals(share)).findAny();
+        if (own.isPresent() && own.get().finished() != null) {
+            throw refusal("already holds " + (share.of() == 1 ? "a backup" : "share " + share) + ", finished at "
+                    + own.get().finished());
+        }
+        if (own.isEmpty() && files.stream().anyMatch(file -> isOwn(file) && file.contains("part-"))) {
+            throw refusal("holds parts without their " + share.manifestFile());
+        }
+        return own;
+    }
+
+    private IllegalArgumentException refusal(String why) {
+        return new IllegalArgumentException(dir + " " + why + ". Name a new or empty folder");
+    }
+
+    private boolean isOwn(String file) {
+        return Share.owning(file).equals(Optional.of(share));
+    }
+
+    private void removePartialFiles() throws IOException {
+        for (String file : Contents.files(dir)) {
+            if (isOwn(file) && file.endsWith(".partial")) {
+                Files.delete(dir.resolve(file));
+            }
+        }
+    }
+
+    private int partsFor(long items, ClusterStatus status) {
+        long bytes = status.getNodesList().stream()
+                .mapToLong(ClusterStatus.Node::getBytes)
+                .sum();
+        long wanted = Math.max(items / PART_ITEMS, bytes / PART_STORED_BYTES);
+        return Math.clamp(wanted / share.of(), MIN_PARTS, Math.max(MIN_PARTS, MAX_PARTS / share.of()));
+    }
+
+    private List<Part.Summary> complete(Manifest plan, int threads, long items, Retry retry) throws IOException {
+        List<Integer> all = IntStream.range(0, plan.slices()).boxed().toList();
+        Map<Integer, Part.Summary> done = new ConcurrentSkipListMap<>();
+        Workers.each(threads, all, number -> plan.part(dir, number).check().ifPresent(kept -> done.put(number, kept)));
+        List<Integer> left =
+                all.stream().filter(number -> !done.containsKey(number)).toList();
+        tally.expect(items * left.size() / all.size());
+        Workers.each(
+                threads,
+                left,
+                connect,
+                (client, number) -> done.put(number, retry.call(() -> write(client, plan, number))));
+        return List.copyOf(done.values());
+    }
+
+    private Part.Summary write(MeanderClient client, Manifest plan, int number) throws IOException {
+        Part part = plan.part(dir, number);
+        int slice = (share.number() - 1) * plan.slices() + number;
+        AtomicLong counted = new AtomicLong();
+        try {
+            part.write(sink -> client.export(List.of(), slice, share.of() * plan.slices(), page -> {
+                page.forEach(sink);
+                counted.addAndGet(page.size());
+                tally.add(page.size());
+            }));
+        } catch (MeanderException e) {
+            tally.add(-counted.get());
+            throw new MeanderException(e.code(), e.getMessage() + ". Run the same command again to resume");
+        }
+        return part.check().orElseThrow(() -> new IOException(part.file() + " does not read back as it was written"));
+    }
+}

@@ -1,0 +1,102 @@
+package dev.meander.transfer.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import dev.meander.client.MeanderClient;
+import dev.meander.transfer.WholeFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Describes one share of a backup. It is written first, as a plan, and again with its parts once they are all on disk.
+ *
+ * @param id drawn at random, and part of each part's checksum
+ * @param servers the ids of the cluster's servers. Clients are not told a cluster's id, but no two clusters share a server.
+ * @param slices how many parts it will have
+ * @param finished null, and no parts are listed, until it is whole
+ */
+record Manifest(
+        int format,
+        String id,
+        Share share,
+        List<String> servers,
+        Instant started,
+        @Nullable Instant finished,
+        int slices,
+        List<Part.Summary> parts) {
+    private static final int FORMAT = 1;
+    private static final JsonMapper JSON = new JsonMapper();
+    private static final byte[] END = "}\n".getBytes(UTF_8);
+
+    /** Several times the manifest of the most parts. */
+    private static final long MAX_BYTES = 64 << 20;
+
+    static Manifest plan(Share share, List<String> servers, int slices) {
+        return new Manifest(FORMAT, UUID.randomUUID().toString(), share, servers, now(), null, slices, List.of());
+    }
+
+    static List<String> serversOf(MeanderClient client) {
+        return client.readMap(map -> map.servers().stream()
+                .map(server -> Long.toHexString(server.getId()))
+                .toList());
+    }
+
+    static Manifest read(Path dir, Share share) throws IOException {
+        Path file = dir.resolve(share.manifestFile());
+        byte[] bytes = Files.size(file) > MAX_BYTES ? new byte[0] : Files.readAllBytes(file);
+        int start = seal(new byte[0]).length - END.length;
+        int end = bytes.length - END.length;
+        if (end < start || !Arrays.equals(bytes, seal(Arrays.copyOfRange(bytes, start, end)))) {
+            throw new IllegalArgumentException(file + " is damaged, or is not the manifest of a backup");
+        }
+        JsonNode body = JSON.readTree(bytes).path("backup");
+        if (body.path("format").asInt() != FORMAT) {
+            throw new IllegalArgumentException(
+                    file + " has format " + body.path("format") + ", and this release reads only " + FORMAT);
+        }
+        Manifest manifest = JSON.treeToValue(body, Manifest.class);
+        if (!manifest.share.equals(share)) {
+            throw new IllegalArgumentException(file + " is the manifest of share " + manifest.share);
+        }
+        return manifest;
+    }
+
+    Manifest finish(List<Part.Summary> written) {
+        return new Manifest(format, id, share, servers, started, now(), slices, written);
+    }
+
+    boolean isOfCluster(List<String> itsServers) {
+        return !Collections.disjoint(servers, itsServers);
+    }
+
+    Part part(Path dir, int number) {
+        return new Part(dir.resolve(share.partFile(number)), id + "/" + number);
+    }
+
+    void write(Path dir) throws IOException {
+        byte[] bytes = seal(JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        WholeFile.write(dir.resolve(share.manifestFile()), out -> out.write(bytes));
+    }
+
+    /** JSON that holds the body and its checksum, each at a fixed place. */
+    private static byte[] seal(byte[] body) {
+        String start = "{\"sha256\": \"" + Hashing.sha256().hashBytes(body) + "\", \"backup\": ";
+        return Bytes.concat(start.getBytes(UTF_8), body, END);
+    }
+
+    private static Instant now() {
+        return Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.meander.transfer.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Comparators;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.meander.client.Item;
+import dev.meander.client.Write;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.transfer.Row;
+import dev.meander.transfer.WholeFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.commons.io.output.TeeOutputStream;
+
+/**
+ * One file of items. Its scalars are encoded as protocol buffers encode them, without tags:
+ *
+ * <pre>
+ * for each item:  layer | id | lat | lon | value | fields, as {@link Attributes} | milliseconds left, or 0
+ * at the end:     items (8 bytes) | those that never expire (8) | SHA-256 of the identity and all of the above (32)
+ * </pre>
+ *
+ * @param identity of its backup and its place in it, so that no other part passes for this one
+ */
+record Part(Path file, String identity) {
+    private static final int COUNTS_BYTES = 2 * Long.BYTES;
+    private static final int CHECKSUM_BYTES = 32;
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** @param lasting the items that never expire */
+    record Summary(long items, long lasting, long bytes, String checksum) {}
+
+    /** Replaces the file with the items that the source gives, or leaves it as it was. */
+    void write(Consumer<Consumer<Item>> source) throws IOException {
+        WholeFile.write(file, out -> {
+            Hasher hasher = hasher();
+            Encoder encoder = new Encoder(new TeeOutputStream(out, Funnels.asOutputStream(hasher)));
+            source.accept(encoder);
+            encoder.finish();
+            out.write(hasher.hash().asBytes());
+        });
+    }
+
+    /** Reads the whole file. Empty if it is missing, cut, damaged or another part. */
+    Optional<Summary> check() throws IOException {
+        long bytes = Files.isRegularFile(file) ? Files.size(file) : 0;
+        if (bytes < COUNTS_BYTES + CHECKSUM_BYTES) {
+            return Optional.empty();
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            Hasher hasher = hasher();
+            ByteStreams.copy(
+                    ByteStreams.limit(in, bytes - COUNTS_BYTES - CHECKSUM_BYTES), Funnels.asOutputStream(hasher));
+            byte[] counts = in.readNBytes(COUNTS_BYTES);
+            var checksum = hasher.putBytes(counts).hash();
+            ByteBuffer numbers = ByteBuffer.wrap(counts);
+            return Arrays.equals(checksum.asBytes(), in.readNBytes(CHECKSUM_BYTES))
+                    ? Optional.of(new Summary(numbers.getLong(), numbers.getLong(), bytes, checksum.toString()))
+                    : Optional.empty();
+        }
+    }
+
+    /** Trusts the file: {@link #check} it first. */
+    void read(long items, Consumer<Row> sink) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file)) {
+            CodedInputStream in = CodedInputStream.newInstance(bytes, BUFFER_BYTES);
+            for (long number = 1; number <= items; number++) {
+                sink.accept(decode(number, in));
+                in.resetSizeCounter();
+            }
+        }
+    }
+
+    private static Row decode(long number, CodedInputStream in) throws IOException {
+        String layer = in.readString();
+        String id = in.readString();
+        double lat = in.readDouble();
+        double lon = in.readDouble();
+        byte[] value = in.readByteArray();
+        byte[] attributes = in.readByteArray();
+        long millis = in.readUInt64();
+        Map<String, Object> fields =
+                attributes.length == 0 ? Map.of() : Attributes.fields(attributes, 0, attributes.length);
+        // The server that read an item may have had an earlier time than the one that wrote it.
+        Duration ttl = millis == 0 ? null : Comparators.min(Duration.ofMillis(millis), RequestLimits.MAX_TTL);
+        Write write = Write.put(layer, id, lat, lon, value);
+        write = fields.isEmpty() ? write : write.fields(fields);
+        return new Row(number, layer, id, lat, lon, value, fields, ttl, ttl == null ? write : write.ttl(ttl));
+    }
+
+    private Hasher hasher() {
+        return Hashing.sha256().newHasher().putString(identity, UTF_8);
+    }
+
+    private static final class Encoder implements Consumer<Item> {
+        private final CodedOutputStream out;
+        private long items;
+        private long lasting;
+
+        Encoder(OutputStream bytes) {
+            out = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
+        }
+
+        @Override
+        public void accept(Item item) {
+            Duration left = item.timeLeft();
+            try {
+                out.writeStringNoTag(item.layer());
+                out.writeStringNoTag(item.id());
+                out.writeDoubleNoTag(item.lat());
+                out.writeDoubleNoTag(item.lon());
+                out.writeByteArrayNoTag(item.value());
+                out.writeByteArrayNoTag(
+                        item.fields().isEmpty() ? Attributes.NONE : Attributes.of(item.fields(), false));
+                out.writeUInt64NoTag(left == null ? 0 : left.toMillis());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            items++;
+            lasting += left == null ? 1 : 0;
+        }
+
+        void finish() throws IOException {
+            out.writeRawBytes(ByteBuffer.allocate(COUNTS_BYTES)
+                    .putLong(items)
+                    .putLong(lasting)
+                    .array());
+            out.flush();
+        }
+    }
+}
