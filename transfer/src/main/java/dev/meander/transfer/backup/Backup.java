@@ -49,7 +49,7 @@ public final class Backup {
         this.notes = notes;
     }
 
-    /** @throws IllegalArgumentException if the folder holds anything but this backup, unfinished */
+    /** Throws {@link IllegalArgumentException} if the folder holds anything but this backup, unfinished. */
     public Result run(int threads) throws IOException {
         refuseStrangers();
         try (MeanderClient client = connect.get()) {
