@@ -2,6 +2,7 @@ package dev.meander.sim.cluster;
 
 import static dev.meander.sim.world.World.SECONDS;
 
+import com.google.common.collect.Maps;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.geo.Span;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a run by wiping or damaging any number of disks and setting others back to copies from earlier in the run, so that writes
@@ -77,24 +79,29 @@ public final class Disaster {
 
         new Operator(cluster).recover();
         Aftermath.checkDisks(cluster);
-        Set<Item> after = everything(client);
+        Map<Name, Item> after = Maps.uniqueIndex(everything(client), Name::of);
         for (Item item : before) {
+            Item served = after.get(Name.of(item));
             // The clocks may have jumped, so a deadline may pass at any moment.
-            boolean owed = item.timeLeft() == null
+            boolean owed = (item.timeLeft() == null || served != null)
                     && left.contains(new Stored(Name.of(item).stored(), item.version()));
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
-            if (owed && !after.contains(item) && !mayHaveChanged(Name.of(item), after)) {
+            if (owed && !isSame(item, served) && !mayHaveChanged(Name.of(item), served != null)) {
                 throw new Violation("copy not used", item + " was on a disk, and is not served" + cluster.describe());
             }
         }
+    }
+
+    /** The time left differs from one read to the next. */
+    private static boolean isSame(Item item, @Nullable Item served) {
+        return item.timeLeft() == null ? item.equals(served) : served != null && served.version() == item.version();
     }
 
     /**
      * An old copy of a home may hold a write that the cluster had dropped, and whose outcome stayed unknown. Only a delete
      * or a deadline lets the item be missing.
      */
-    private boolean mayHaveChanged(Name name, Set<Item> served) {
-        boolean present = served.stream().map(Name::of).anyMatch(name::equals);
+    private boolean mayHaveChanged(Name name, boolean present) {
         return cluster.history.mayYetHappen(name).stream()
                 .anyMatch(change -> present || change.isDelete() || change.details.ttlMillis() > 0);
     }
