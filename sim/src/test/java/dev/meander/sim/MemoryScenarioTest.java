@@ -63,7 +63,7 @@ class MemoryScenarioTest {
         List<Result> results = new ArrayList<>();
         for (int i = 0; i < 2000; i++) {
             Question small = Question.search(new Area.Circle(stage.town.place(), 30));
-            stage.world.after(2 * i * MILLIS, () -> reader.read(small, Pace.EAGER, results::add));
+            stage.world.after(2L * i * MILLIS, () -> reader.read(small, Pace.EAGER, results::add));
         }
         stage.world.runFor(SECONDS);
         for (int i = 0; i < 5; i++) {
