@@ -64,3 +64,9 @@ partial index holds only the matches, so PostGIS gets quicker as the filter narr
   probably cut that several times.
 - A star of 10,000 long spikes took 1.7 s for its first count and 0.8 s for its second, over 3,000 items. Its pages are now shorter,
   but checking and indexing it is still one piece of work, in the gateway and once in each server.
+
+## The limit on a polygon
+
+It was first 10,000 vertices. On a busy machine the worst valid ones took 0.14 to 1 s to build (3,332 holes) and 0.4 s more for their covering, under the server's
+layout lock. On a server without query threads that is an election. The limit is now 2,000, and the covering is made before any lock is taken.
+Building in slices, or on a thread of its own, would allow more.

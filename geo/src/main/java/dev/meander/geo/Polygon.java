@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * nothing special. Immutable.
  */
 public final class Polygon implements Area {
-    public static final int MAX_VERTICES = 10_000;
+    /** Checking and indexing the worst polygons grows faster than this, and holds up a server's thread. */
+    public static final int MAX_VERTICES = 2000;
 
     /** A micrometre. Few positions lie exactly on an edge once they are rounded, so those this near count as on it. */
     private static final double EDGE_RADIANS = 1e-6 / Geo.EARTH_RADIUS_METERS;

@@ -51,7 +51,7 @@ public final class FilterBenchmark {
         bench.nearest("0.05% match", "state=broken", 0);
         bench.nearest("page 50", "", 500);
         bench.nearest("page 5000", "", 50_000);
-        for (int vertices : new int[] {8, 100, 10_000}) {
+        for (int vertices : new int[] {8, 100, 2000}) {
             bench.polygon(vertices);
         }
     }

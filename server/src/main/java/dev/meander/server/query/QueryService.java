@@ -102,6 +102,10 @@ public final class QueryService {
 
     private void query(QueryRequest request, Caller reply) {
         Area area = QueryRules.checkedArea(request);
+        if (request.hasPolygon() && request.getLimit() == 0) {
+            // The area remembers it. Made under the locks, it could keep the loop waiting.
+            var _ = area.covering();
+        }
         ReadQueue.Read read = holding(
                 reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
