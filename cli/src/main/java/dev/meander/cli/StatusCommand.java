@@ -113,6 +113,11 @@ final class StatusCommand extends ClientCommand {
         return status.getSettled() ? "Healthy" : "Healthy, and rebalancing";
     }
 
+    /** Only the control range knows loads and leaders. */
+    private static String ifKnown(ClusterStatus status, String figure) {
+        return status.getCurrent() ? figure : "?";
+    }
+
     private static Table servers(ClusterStatus status) {
         Table table = new Table(4, "SERVER", "ZONE", "ADDRESS", "STATE", "ITEMS", "MB", "REPLICAS", "LEADS", "LOAD");
         for (ClusterStatus.Node node : status.getNodesList()) {
@@ -121,11 +126,11 @@ final class StatusCommand extends ClientCommand {
                     node.getZone(),
                     node.getAddress(),
                     node.getState(),
-                    number(node.getItems()),
-                    number(node.getBytes() / 1_000_000),
+                    ifKnown(status, number(node.getItems())),
+                    ifKnown(status, number(node.getBytes() / 1_000_000)),
                     number(node.getReplicas()),
-                    number(node.getLeaders()),
-                    Math.round(node.getWork() / 1e4) + "%");
+                    ifKnown(status, number(node.getLeaders())),
+                    ifKnown(status, Math.round(node.getWork() / 1e4) + "%"));
         }
         return table;
     }
@@ -136,15 +141,15 @@ final class StatusCommand extends ClientCommand {
             table.add(
                     Long.toString(range.getId()),
                     range.getKind(),
-                    range.getLeader().isEmpty() ? "none" : range.getLeader(),
+                    ifKnown(status, range.getLeader().isEmpty() ? "none" : range.getLeader()),
                     String.join(",", range.getReplicasList())
                             + (range.getOldDisksCount() == 0
                                     ? ""
                                     : " (old disk of " + String.join(",", range.getOldDisksList()) + ")")
                             + (range.getLearnersCount() == 0 ? "" : " +" + String.join(",", range.getLearnersList())),
-                    number(range.getItems()),
-                    number((long) range.getWrites()),
-                    Math.round(range.getHeat() * 100) + "%");
+                    ifKnown(status, number(range.getItems())),
+                    ifKnown(status, number((long) range.getWrites())),
+                    ifKnown(status, Math.round(range.getHeat() * 100) + "%"));
         }
         return table;
     }

@@ -9,6 +9,10 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +66,37 @@ class ServerCommandTest {
                         .ok()
                         .out())
                 .isEqualTo("kept");
+    }
+
+    @Test
+    void aServerWithAnotherClustersCredentialsIsNotReadyAndSaysWhy() throws IOException, InterruptedException {
+        meander("credentials", dir.resolve("keys")).ok();
+        meander("credentials", dir.resolve("other")).ok();
+        List<String> addresses = List.of(freeAddress(), freeAddress(), freeAddress());
+        String join = "--join=" + String.join(",", addresses);
+        String keys = "--credentials=" + dir.resolve("keys") + "/";
+        String probes = freeAddress();
+        String listen = "--listen=" + addresses.get(2);
+        server("a", "--listen=" + addresses.get(0), join, keys + "node", "--init");
+        server("b", "--listen=" + addresses.get(1), join, keys + "node");
+        Process c = server("c", listen, join, keys + "node");
+        meander("status", "--wait=90", join, keys + "read").ok();
+        c.destroy();
+        c.waitFor();
+
+        c = server("c", listen, join, "--metrics=" + probes, "--credentials=" + dir.resolve("other/node"));
+        while (!Files.readString(dir.resolve("c.log")).contains("credentials do not match")) {
+            Thread.sleep(100);
+        }
+        assertThat(readiness(probes)).startsWith("503 no other server accepts this one");
+        c.destroy();
+        c.waitFor();
+
+        server("c", listen, join, "--metrics=" + probes, keys + "node");
+        meander("status", "--wait=90", join, keys + "read").ok();
+        while (!readiness(probes).startsWith("200")) {
+            Thread.sleep(100);
+        }
     }
 
     @Test
@@ -123,6 +158,16 @@ class ServerCommandTest {
                 .redirectOutput(Redirect.appendTo(dir.resolve(name + ".log").toFile()))
                 .start());
         return started.getLast();
+    }
+
+    private static String readiness(String address) throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpResponse<String> reply = http.send(
+                    HttpRequest.newBuilder(URI.create("http://" + address + "/readyz"))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+            return reply.statusCode() + " " + reply.body();
+        }
     }
 
     private static String freeAddress() throws IOException {

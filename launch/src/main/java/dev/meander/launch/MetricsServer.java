@@ -22,9 +22,10 @@ import java.util.function.Supplier;
 
 /** Serves one server's {@code /metrics}, {@code /healthz} and {@code /readyz}, off its loop. */
 final class MetricsServer {
-    record Reading(boolean ready, Map<String, Long> counters) {}
+    record Reading(Optional<String> whyNotReady, Map<String, Long> counters) {}
 
     private static final String TEXT = "text/plain; charset=utf-8";
+    private static final String STUCK = "the event loop does not answer";
 
     private MetricsServer() {}
 
@@ -49,10 +50,11 @@ final class MetricsServer {
     }
 
     private static void serve(HttpExchange exchange, Optional<Reading> reading) throws IOException {
-        boolean ready = reading.map(Reading::ready).orElse(false);
+        Optional<String> whyNotReady = reading.map(Reading::whyNotReady).orElse(Optional.of(STUCK));
+        boolean ready = whyNotReady.isEmpty();
         switch (exchange.getRequestURI().getPath()) {
-            case "/healthz" -> verdict(exchange, reading.isPresent(), "the event loop does not answer");
-            case "/readyz" -> verdict(exchange, ready, "not a confirmed member of a cluster");
+            case "/healthz" -> verdict(exchange, reading.isPresent(), STUCK);
+            case "/readyz" -> verdict(exchange, ready, whyNotReady.orElse(""));
             case "/metrics" ->
                 reply(
                         exchange,

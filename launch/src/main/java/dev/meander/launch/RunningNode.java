@@ -1,5 +1,7 @@
 package dev.meander.launch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
@@ -45,6 +47,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     private @Nullable StallWatch watch;
     private SetAside setAside = SetAside.NONE;
     private volatile @Nullable Node node;
+    private @Nullable PeerProbe probe;
 
     RunningNode(Security security, Consumer<Throwable> crash) {
         this.crash = crash;
@@ -68,6 +71,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                     () -> {
                         Node fresh = new Node(config, runtime, runtime, opened, this);
                         fresh.start();
+                        probe = new PeerProbe(fresh.host(), runtime);
                         node = fresh;
                     },
                     runtime);
@@ -93,6 +97,18 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     boolean isStarted() {
         return node != null;
+    }
+
+    /** Empty if it is ready. For a question to {@link #ask}. */
+    Optional<String> whyNotReady(Node running) {
+        if (running.host().cluster() == 0) {
+            return Optional.of("not in a cluster yet");
+        }
+        return requireNonNull(probe)
+                .whyIsolated()
+                .or(() -> running.host().confirmed()
+                        ? Optional.empty()
+                        : Optional.of("other servers have yet to confirm that this disk is current"));
     }
 
     /** Runs the question on the loop. Empty if there is no node yet, or it does not answer soon. */

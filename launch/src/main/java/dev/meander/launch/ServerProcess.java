@@ -4,7 +4,6 @@ import dev.meander.launch.MetricsServer.Reading;
 import dev.meander.launch.RunningNode.End;
 import dev.meander.launch.RunningNode.Fate;
 import dev.meander.net.Security;
-import dev.meander.server.Node;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Settings;
 import dev.meander.storage.FileDisk;
@@ -165,23 +164,21 @@ public final class ServerProcess extends Daemon {
             Founding.markJoined(dir);
         }
         if (node.await(
-                ServerProcess::isReady,
-                "Other servers have yet to confirm that this disk is current; see `meander status`")) {
+                        running -> running.host().confirmed(),
+                        "Other servers have yet to confirm that this disk is current; see `meander status`")
+                && node.await(running -> node.whyNotReady(running).isEmpty(), "Waiting to reach another server")) {
             log.info("Ready, {} ms after its start", uptime());
         }
-    }
-
-    private static boolean isReady(Node node) {
-        return node.host().confirmed() && node.host().cluster() != 0;
     }
 
     private Optional<Reading> read() {
         RunningNode node = current;
         if (node == null || !node.isStarted()) {
             // Reading a large disk back is slow, but healthy.
-            return Optional.of(new Reading(false, Map.of()));
+            return Optional.of(new Reading(Optional.of("starting"), Map.of()));
         }
-        return node.ask(running -> new Reading(!stopping && isReady(running), Map.copyOf(running.counters())));
+        return node.ask(running -> new Reading(
+                stopping ? Optional.of("stopping") : node.whyNotReady(running), Map.copyOf(running.counters())));
     }
 
     private NodeConfig config(boolean found) {

@@ -30,6 +30,11 @@ public final class Metrics {
     /** A series for every range would swamp Prometheus on a large cluster. */
     private static final int BUSIEST_RANGES = 100;
 
+    /** Not serving, and with one problem. */
+    private static final ClusterStatus UNREACHABLE = ClusterStatus.newBuilder()
+            .addProblems(ClusterStatus.Problem.getDefaultInstance())
+            .build();
+
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Histogram requests = Histogram.builder()
             .name("meander_gateway_request_seconds")
@@ -63,8 +68,10 @@ public final class Metrics {
     public byte[] scrape(@Nullable ClusterStatus status) {
         List<MetricSnapshot> all = new ArrayList<>(registry.scrape().stream().toList());
         all.add(single("reachable", "1 if a server answered this scrape", status == null ? 0 : 1));
-        if (status != null) {
-            addCluster(all, status);
+        addVerdict(all, status == null ? UNREACHABLE : status);
+        // Only the control range knows the loads and the servers' states. Unknown is not zero, so it is left out.
+        if (status != null && status.getCurrent()) {
+            addTotals(all, status);
             addNodes(all, status);
             addRanges(all, status);
         }
@@ -77,10 +84,15 @@ public final class Metrics {
         return text.toByteArray();
     }
 
-    private static void addCluster(List<MetricSnapshot> all, ClusterStatus status) {
+    /** These are in every scrape, since an alert on a series that is missing does not fire. */
+    private static void addVerdict(List<MetricSnapshot> all, ClusterStatus status) {
+        all.add(single("current", "1 if the control range answered", status.getCurrent() ? 1 : 0));
         all.add(single("serving", "1 if every range can serve", status.getServing() ? 1 : 0));
         all.add(single("settled", "1 if no split, merge or move is running or wanted", status.getSettled() ? 1 : 0));
         all.add(single("problems", "Problems that status lists", status.getProblemsCount()));
+    }
+
+    private static void addTotals(List<MetricSnapshot> all, ClusterStatus status) {
         all.add(single("ranges", "Ranges of all kinds", status.getRangeCount()));
         all.add(single("items", "Items stored", (double) status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("ground"))

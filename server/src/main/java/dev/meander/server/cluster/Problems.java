@@ -75,7 +75,7 @@ final class Problems {
     static Problem controlDown(String asked, List<String> holders) {
         return problem(
                 "The control range does not answer, so this is only what " + asked
-                        + " has heard. Queries and writes go on; repairs and rebalancing wait.",
+                        + " has heard. It cannot tell which other servers run: queries and writes fail on any range that has lost its majority too. Repairs and rebalancing wait.",
                 holders.isEmpty()
                         ? "Start the servers that are stopped, and check the network between them."
                         : "Make sure that most of " + String.join(", ", holders)
@@ -202,7 +202,10 @@ final class Problems {
                 "Start them again, or drain them by name to retire them. Their replicas are replaced after "
                         + policy.repairMillis() / 1000 + " s, or " + policy.zoneRepairMillis() / 1000
                         + " s if their whole zone is out.");
-        add(brokenLinks, "Broken links, which writes go around", "Check the network and the firewalls between them.");
+        add(
+                brokenLinks,
+                "Broken links, which writes go around",
+                "Calls on them went unanswered, as also happens when either end is overloaded or pauses. Look for stalls in both servers' logs first, and then at the network between them.");
         add(inState(nodes, "full"), "Servers whose disks are full", "Free some space, or add servers.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
     }

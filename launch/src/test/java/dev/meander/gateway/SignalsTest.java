@@ -1,0 +1,54 @@
+package dev.meander.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.wire.ClusterStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What monitoring is told while a cluster fails. */
+class SignalsTest {
+    @Test
+    void theAlertRulesFireWhenTheyShould() throws IOException, InterruptedException {
+        Process promtool = new ProcessBuilder(
+                        Rig.program("promtool").toString(), "test", "rules", "src/test/prometheus/alerts.test.yml")
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
+        assertThat(promtool.waitFor()).as(output).isZero();
+    }
+
+    @Test
+    void whatIsUnknownIsLeftOutAndWhatAlertsNeedStays() throws IOException {
+        try (Rig rig = new Rig(3, Map.of())) {
+            List<String> names = rig.cluster.names();
+            names.subList(1, 3).forEach(name -> kill(rig, name));
+            Rig.await(
+                    "a server answers without the control range",
+                    () -> scrape(rig).matches("(?s).*meander_cluster_current 0.*meander_cluster_reachable 1.*"));
+            assertThat(scrape(rig))
+                    .contains("meander_cluster_serving 0")
+                    .doesNotContain("meander_cluster_items", "meander_node_", "meander_range_");
+            assertThat(rig.client.status().getProblemsList())
+                    .extracting(ClusterStatus.Problem::getWhat)
+                    .anyMatch(what -> what.contains("queries and writes fail"));
+
+            kill(rig, names.getFirst());
+            assertThat(scrape(rig))
+                    .contains("meander_cluster_reachable 0", "meander_cluster_serving 0", "meander_cluster_problems 1");
+        }
+    }
+
+    private static String scrape(Rig rig) {
+        return rig.http.get("/metrics").body();
+    }
+
+    private static void kill(Rig rig, String name) {
+        ProcessHandle server = rig.cluster.process(name).orElseThrow();
+        server.destroyForcibly();
+        server.onExit().join();
+    }
+}
