@@ -29,6 +29,7 @@ class ServerCommandTest {
     @TempDir
     Path dir;
 
+    private final List<String> jvmFlags = new ArrayList<>();
     private final List<Process> started = new ArrayList<>();
 
     @AfterEach
@@ -111,6 +112,14 @@ class ServerCommandTest {
     }
 
     @Test
+    void aNameThatDoesNotResolveYetIsWorthARestart() throws IOException, InterruptedException {
+        jvmFlags.add("-Djdk.net.hosts.file=" + Files.createFile(dir.resolve("hosts")));
+        Process server = server("early", "--init", "--listen=early.invalid:7402");
+        assertEnds(server, "early", "unknown host");
+        assertThat(server.exitValue()).isEqualTo(Exit.FAILED);
+    }
+
+    @Test
     void aFailureThatSaysNothingAgainstTheDataHaltsTheServerAndKeepsIt() throws IOException, InterruptedException {
         String address = freeAddress();
         String join = "--join=" + address;
@@ -152,6 +161,7 @@ class ServerCommandTest {
                 "server",
                 "--name=" + name,
                 "--dir=" + dir.resolve(name)));
+        command.addAll(1, jvmFlags);
         command.addAll(List.of(options));
         started.add(new ProcessBuilder(command)
                 .redirectErrorStream(true)

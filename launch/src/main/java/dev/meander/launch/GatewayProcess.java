@@ -2,6 +2,7 @@ package dev.meander.launch;
 
 import dev.meander.gateway.Gateway;
 import dev.meander.gateway.GatewayConfig;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
@@ -52,7 +53,8 @@ public final class GatewayProcess extends Daemon {
     }
 
     @Override
-    int run() {
+    int run() throws IOException {
+        Ports.requireKnownHosts(http, resp);
         GatewayConfig config =
                 new GatewayConfig(join, http, resp.isEmpty() ? null : resp, threads, listener.security());
         try (Gateway gateway = Gateway.start(config)) {

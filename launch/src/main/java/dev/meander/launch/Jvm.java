@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts JVMs on this one's class path, and finds them again from another command. */
 final class Jvm {
     private static final String MARK = "-Dmeander.process=";
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
     private Jvm() {}
 
@@ -35,13 +36,16 @@ final class Jvm {
             String mark, List<String> prefix, List<String> extraFlags, Class<?> main, List<String> args, Path log) {
         try {
             List<String> command = new ArrayList<>();
-            command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+            command.add(LINUX ? "setsid" : "nohup");
             command.addAll(prefix);
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             // First, because only the start of another process's command line can be read.
             command.add(MARK + mark);
             command.addAll(flags("common.flags"));
             command.addAll(flags("server.flags"));
+            if (LINUX) {
+                command.addAll(flags("linux.flags"));
+            }
             command.addAll(extraFlags);
             command.add("-XX:ErrorFile=" + log + ".crash");
             command.addAll(Splitter.on(CharMatcher.whitespace())

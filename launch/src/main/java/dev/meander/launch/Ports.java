@@ -7,9 +7,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Addresses of the form {@code host:port}. */
 final class Ports {
@@ -61,6 +63,20 @@ final class Ports {
             return true;
         } catch (IOException taken) {
             return false;
+        }
+    }
+
+    /** A name that does not resolve may do so later, so this fails as I/O does, and not as a bad option. */
+    static void requireKnownHosts(@Nullable String... addresses) throws IOException {
+        for (String address : addresses) {
+            if (address != null && !address.isEmpty()) {
+                try {
+                    var _ = InetAddress.getByName(
+                            HostAndPort.fromString(address).getHost());
+                } catch (UnknownHostException e) {
+                    throw new IOException("cannot listen on " + address + ": unknown host");
+                }
+            }
         }
     }
 

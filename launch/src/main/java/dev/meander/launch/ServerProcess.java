@@ -86,6 +86,7 @@ public final class ServerProcess extends Daemon {
     @Override
     int run() throws IOException {
         Security security = listener.security();
+        Ports.requireKnownHosts(listen, metrics);
         check(security);
         if (metrics != null) {
             MetricsServer.start(security.listenAddress(metrics), this::read);

@@ -1,0 +1,97 @@
+# Untried: no Kubernetes cluster has run this. It needs the image of Containerfile, and the credentials:
+#   meander credentials keys --host meander-gateway
+#   kubectl create secret generic meander-node --from-file=keys/node
+# It gives no zones: each server gets a machine of its own. For zones, run one StatefulSet in each, with --zone.
+apiVersion: v1
+kind: Service
+metadata: {name: meander}
+spec:
+  clusterIP: None
+  # A server is ready only once it has reached others, so their names must resolve before that.
+  publishNotReadyAddresses: true
+  selector: {app: meander-server}
+  ports: [{name: server, port: 7402}]
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: meander}
+spec:
+  serviceName: meander
+  replicas: 3
+  # The founder waits to hear from the others, so they must start together.
+  podManagementPolicy: Parallel
+  # Ready does not mean caught up. Delete one pod at a time, and wait for `meander status --wait` in between.
+  updateStrategy: {type: OnDelete}
+  selector: {matchLabels: {app: meander-server}}
+  template:
+    metadata: {labels: {app: meander-server}}
+    spec:
+      terminationGracePeriodSeconds: 20
+      securityContext: {fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: meander-server}}}
+      containers:
+        - name: server
+          image: meander
+          imagePullPolicy: IfNotPresent
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+          command:
+            - sh
+            - -c
+            - |
+              [ "$POD" = meander-0 ] && init=--init || init=
+              at=meander.$NAMESPACE.svc:7402
+              exec meander server --dir /data/server --name "$POD" --listen 0.0.0.0:7402 --advertise "$POD.$at" \
+                --join "meander-0.$at,meander-1.$at,meander-2.$at" --metrics 0.0.0.0:7403 --credentials /keys $init
+          ports: [{name: server, containerPort: 7402}, {name: metrics, containerPort: 7403}]
+          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 5, timeoutSeconds: 3}
+          livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 3, failureThreshold: 12}
+          resources: {requests: {cpu: "2", memory: 4Gi}, limits: {memory: 4Gi}}
+          volumeMounts: [{name: data, mountPath: /data}, {name: keys, mountPath: /keys, readOnly: true}]
+      volumes: [{name: keys, secret: {secretName: meander-node, defaultMode: 0440}}]
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 25Gi}}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: meander}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: meander-server}}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: meander-gateway}
+spec:
+  replicas: 2
+  selector: {matchLabels: {app: meander-gateway}}
+  template:
+    metadata: {labels: {app: meander-gateway}}
+    spec:
+      securityContext: {fsGroup: 10001}
+      containers:
+        - name: gateway
+          image: meander
+          imagePullPolicy: IfNotPresent
+          args:
+            - gateway
+            - --join=meander-0.meander:7402,meander-1.meander:7402,meander-2.meander:7402
+            - --http=0.0.0.0:7400
+            - --resp=0.0.0.0:7401
+            - --credentials=/keys
+          readinessProbe: {httpGet: {path: /readyz, port: 7400, scheme: HTTPS}, timeoutSeconds: 4}
+          resources: {requests: {cpu: "1", memory: 2Gi}, limits: {memory: 2Gi}}
+          volumeMounts: [{name: keys, mountPath: /keys, readOnly: true}]
+      volumes: [{name: keys, secret: {secretName: meander-node, defaultMode: 0440}}]
+---
+apiVersion: v1
+kind: Service
+metadata: {name: meander-gateway}
+spec:
+  selector: {app: meander-gateway}
+  ports: [{name: http, port: 7400}, {name: redis, port: 7401}]
