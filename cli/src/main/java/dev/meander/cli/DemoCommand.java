@@ -100,7 +100,8 @@ final class DemoCommand extends Subcommand {
     private int run(DemoCluster cluster, World world, Generated traffic, Map<String, String> surgeSettings)
             throws IOException, InterruptedException {
         Position centre = Stadium.centre(world);
-        String map = cluster.local.http() + "/#" + decimal(centre.lat(), 4) + "," + decimal(centre.lon(), 4) + ",13";
+        String map =
+                cluster.local.http() + "/#" + decimal(centre.lat(), 4) + "," + decimal(centre.lon(), 4) + ",13,Stadium";
         step(1, "Starting " + SERVERS + " servers in three zones, each a process with its own files");
         if (CORES < 2 * SERVERS) {
             // Seven optimizing compilers would take a small machine for longer than the demo lasts.

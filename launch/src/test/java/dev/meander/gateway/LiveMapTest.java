@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.logging.Level;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ class LiveMapTest {
 
         browser.findElement(By.id("map")).click();
         Rig.await("the answer is shown", () -> text("#summary").startsWith("1 item within"));
-        assertThat(text("#results")).contains(MARKUP + "/" + MARKUP + MARKUP);
+        Rig.await("its value is shown", () -> text("#results").contains(MARKUP + "/" + MARKUP + MARKUP));
         assertThat(text("#asked")).matches("\\d+ ranges?, \\d servers? asked(n\\d)+");
         assertThat(paintedTiles()).as("the covering").isGreaterThan(groundTiles);
         new Actions(browser)
@@ -79,6 +80,51 @@ class LiveMapTest {
         assertThat(browser.manage().logs().get("browser").getAll())
                 .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
                 .isEmpty();
+    }
+
+    @Test
+    void showsLostServersAndAStatusThatDoesNotCome() throws IOException {
+        try (Rig own = new Rig(3, Map.of())) {
+            browser.get(own.http.base());
+            Rig.await("the status is shown", () -> text("#health").equals("3 of 3 servers up"));
+            own.cluster.killNode("n3");
+            Rig.await("the loss is announced", () -> text("#events").contains("downn3"));
+            assertThat(text("#legend")).contains("missing a replica");
+            Rig.await(
+                    "the range at risk is a link",
+                    () -> text("#problems button").startsWith("…"));
+            assertThat(browser.executeScript("""
+                    const {troubleOf} = await import('/map/trouble.js');
+                    const of = (replicas, old_disks) => troubleOf({replicas, old_disks}, new Set('abc'));
+                    return String([of([...'abc'], []), of([...'abx'], []), of([...'axy'], []), of([...'ax'], ['b'])]);
+                    """)).isEqualTo(",risk,failing,failing");
+
+            own.cluster.killNode("n2");
+            Rig.await("the outage is shown", () -> text("#health").equals("control range down"));
+            assertThat(browser.findElements(By.cssSelector("body.stale #health.bad")))
+                    .isNotEmpty();
+        } finally {
+            browser.get("about:blank");
+            browser.manage().logs().get("browser");
+        }
+    }
+
+    @Test
+    void aHungGatewayDoesNotStayGreen(Rig rig) {
+        browser.get(rig.http.base());
+        Rig.await("the status is shown", () -> text("#health").equals("3 of 3 servers up"));
+        browser.executeScript("window.fetch = () => new Promise(() => {})");
+        Rig.await("the silence is shown", () -> text("body.stale #health.bad").equals("no answer"));
+    }
+
+    @Test
+    void aSearchCanBeTypedAndCleared(Rig rig) {
+        rig.client.put("typed", "east", 10, -179.999, new byte[0]);
+        browser.get(rig.http.base() + "/map#0,0,7");
+        browser.findElement(By.id("place")).sendKeys("10, 179.999\n");
+        Rig.await("the answer is shown", () -> text("#results").contains("typed/east"));
+        browser.findElement(By.id("clear")).click();
+        assertThat(text("#results")).isEmpty();
     }
 
     @Test

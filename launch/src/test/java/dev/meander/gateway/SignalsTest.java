@@ -25,7 +25,7 @@ class SignalsTest {
     void whatIsUnknownIsLeftOutAndWhatAlertsNeedStays() throws IOException {
         try (Rig rig = new Rig(3, Map.of())) {
             List<String> names = rig.cluster.names();
-            names.subList(1, 3).forEach(name -> kill(rig, name));
+            names.subList(1, 3).forEach(rig.cluster::killNode);
             Rig.await(
                     "a server answers without the control range",
                     () -> scrape(rig).matches("(?s).*meander_cluster_current 0.*meander_cluster_reachable 1.*"));
@@ -36,7 +36,7 @@ class SignalsTest {
                     .extracting(ClusterStatus.Problem::getWhat)
                     .anyMatch(what -> what.contains("queries and writes fail"));
 
-            kill(rig, names.getFirst());
+            rig.cluster.killNode(names.getFirst());
             assertThat(scrape(rig))
                     .contains("meander_cluster_reachable 0", "meander_cluster_serving 0", "meander_cluster_problems 1");
         }
@@ -44,11 +44,5 @@ class SignalsTest {
 
     private static String scrape(Rig rig) {
         return rig.http.get("/metrics").body();
-    }
-
-    private static void kill(Rig rig, String name) {
-        ProcessHandle server = rig.cluster.process(name).orElseThrow();
-        server.destroyForcibly();
-        server.onExit().join();
     }
 }

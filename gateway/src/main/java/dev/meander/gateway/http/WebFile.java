@@ -30,6 +30,7 @@ record WebFile(String path, String type, Supplier<byte[]> content) {
             of("map/curve.js", OWN + "curve.js"),
             of("map/layers.js", OWN + "layers.js"),
             of("map/search.js", OWN + "search.js"),
+            of("map/trouble.js", OWN + "trouble.js"),
             of("map/view.js", OWN + "view.js"),
             of("map/countries-110m.json", OWN + "countries-110m.json"),
             of("map/leaflet.css", LEAFLET + "leaflet.css"),

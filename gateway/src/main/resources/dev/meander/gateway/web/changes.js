@@ -1,4 +1,4 @@
-// Finds the splits, merges and moves between two looks at the ground ranges.
+// Finds the splits, merges and moves between two looks at the ground ranges, and the servers that came or went.
 
 import {indexOf} from './curve.js';
 
@@ -19,7 +19,16 @@ export function changesBetween(before, after) {
   return changes;
 }
 
+/** One change for each state that some servers have newly taken. */
+export function serverChanges(before, after) {
+  const was = new Map(before.map(node => [node.name, node.state]));
+  const changed = Map.groupBy(after.filter(node => was.get(node.name) !== node.state), node => node.state);
+  const left = before.filter(({name}) => !after.some(node => node.name === name));
+  if (left.length) changed.set('gone', left);
+  return [...changed].map(([state, nodes]) => ({state, text: nodes.map(node => node.name).join(', ')}));
+}
+
 /** Range ids are long and random, so their last digits are enough to tell them apart by eye. */
 export function nameOf(range) {
-  return `#${String(range.id).slice(-5)}`;
+  return `…${String(range.id).slice(-5)}`;
 }

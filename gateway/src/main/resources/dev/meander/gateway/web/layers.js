@@ -1,14 +1,15 @@
 // What is drawn under the markers: the sea, and stretches of the curve.
 
 import {indexOf, positionOfPoint} from './curve.js';
+import {COPIES, nearestCopy} from './view.js';
 
 const SIZE = 256;
 // One more row and column than the tile shows, to find borders that run along its edge.
 const GRID = SIZE + 1;
 
 /**
- * Paints stretches of the curve, each {from, to, fill, edge} with colours as [r, g, b, a]. Each pixel looks up its own
- * stretch, so the poles, the antimeridian and the number of stretches need no care.
+ * Paints stretches of the curve, each {from, to, fill, edge, stripe?} with colours as [r, g, b, a]. Each pixel looks up its
+ * own stretch, so the poles, the antimeridian and the number of stretches need no care.
  */
 export const CurveLayer = L.GridLayer.extend({
   initialize(options) {
@@ -59,7 +60,8 @@ function paint(tile, positions, stretches) {
       const here = owners[at], right = owners[at + 1], below = owners[at + GRID];
       const owner = Math.max(here, right, below);
       if (owner < 0) continue;
-      const colour = here === right && here === below ? stretches[owner].fill : stretches[owner].edge;
+      const {fill, edge, stripe} = stretches[owner];
+      const colour = here !== right || here !== below ? edge : stripe && (x + y) % 16 < 4 ? stripe : fill;
       for (let channel = 0; channel < 4; channel++) pixels[out + channel] = colour[channel];
     }
   }
@@ -77,11 +79,26 @@ export function seaLayer({arcs, transform: {scale, translate}, objects}, options
     .filter(country => country.properties.name !== 'Antarctica') // It circles the pole, which the projection lacks.
     .flatMap(country => country.type === 'Polygon' ? [country.arcs] : country.arcs);
   const world = [[-90, -900], [90, -900], [90, 900], [-90, 900]];
-  return L.polygon([world, ...polygons.flat().map(ring)], options);
+  return L.polygon([world, ...inEveryCopy(polygons.flat().map(ring))], options);
+}
+
+/** The points at one distance from the centre, on the sphere. Its eastern and western halves never cross a pole. */
+export function circleLayer({lat, lng}, radius, options) {
+  const RAD = Math.PI / 180, phi = lat * RAD, arc = Math.min(Math.PI, radius / L.CRS.Earth.R);
+  const half = Array.from({length: 361}, (_, step) => {
+    const north = Math.cos(step * RAD / 2) * Math.sin(arc), y = Math.sin(step * RAD / 2) * Math.sin(arc);
+    const x = Math.cos(phi) * Math.cos(arc) - Math.sin(phi) * north, z = Math.sin(phi) * Math.cos(arc) + Math.cos(phi) * north;
+    return [Math.atan2(z, Math.hypot(x, y)) / RAD, Math.atan2(y, x) / RAD];
+  });
+  return L.polyline(inEveryCopy([1, -1].map(side => half.map(([at, east]) => [at, lng + side * east]))), options);
+}
+
+function inEveryCopy(lines) {
+  return COPIES.flatMap(shift => lines.map(line => line.map(([lat, lon]) => [lat, lon + shift])));
 }
 
 /** Lets a ring run past the antimeridian instead of jumping across the map. */
 function unwrapped(points) {
   let last = points.some(([, lon]) => lon > 170) ? 170 : points[0][1];
-  return points.map(([lat, lon]) => [lat, last = lon + 360 * Math.round((last - lon) / 360)]);
+  return points.map(([lat, lon]) => [lat, last = nearestCopy(lon, last)]);
 }

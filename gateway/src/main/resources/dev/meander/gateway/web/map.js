@@ -1,19 +1,28 @@
 // The live map: asks for the cluster's status every second and draws it.
 
-import {changesBetween, nameOf} from './changes.js';
+import {changesBetween, nameOf, serverChanges} from './changes.js';
 import {indexOf, positionOf, positionOfKey, widthOf} from './curve.js';
 import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
-import {$, api, colourOf, compact, element, plural, serverLabel, tinted} from './view.js';
+import {isRunning, showBadge, showProblems, troubleOf} from './trouble.js';
+import {$, api, colourOf, compact, element, nearestCopy, plural, serverLabel, tinted} from './view.js';
 
 const POLL_MS = 1000;
+const LATE_MS = 3000, TIMEOUT_MS = 10000;
 const EVENTS_SHOWN = 8;
 const LAST_SEA_ZOOM = 7;
 const HEAT_RAMP = [[40, 60, 130], [130, 60, 170], [230, 80, 100], [255, 160, 50], [255, 240, 140]];
+const GREY = [110, 110, 110];
+const TROUBLE = {
+  failing: {fill: [200, 0, 20, 255], edge: [255, 120, 120, 255], stripe: [30, 0, 0, 255]},
+  risk: {stripe: [255, 190, 0, 255]},
+};
 
 const map = L.map('map', {minZoom: 2, maxZoom: 20, worldCopyJump: true, fadeAnimation: false});
 const ground = new CurveLayer({attribution: 'Land: Natural Earth'});
-let nodes = [], ranges = [];
+const pin = L.circleMarker([0, 0], {radius: 9, color: '#fff', fill: false, interactive: false});
+// As the control range last reported them. `outage` says why there is no newer report, if there is none.
+let nodes = [], ranges = [], outage = null;
 
 followAddress();
 ground.addTo(map);
@@ -27,14 +36,19 @@ $('login').addEventListener('submit', event => event.preventDefault());
 map.on('mousemove', ({latlng}) => describe(ranges[indexOf(ranges, positionOf(latlng))]));
 map.on('moveend', () => {
   const {lat, lng} = map.getCenter();
+  pin.setLatLng([pin.getLatLng().lat, nearestCopy(pin.getLatLng().lng, lng)]);
   history.replaceState(null, '', `#${lat.toFixed(5)},${lng.toFixed(5)},${map.getZoom()}`);
 });
 
-/** The address may end in #lat,lon,zoom. */
+/** The address may end in #lat,lon,zoom, and then in a word with which to mark that place. */
 function followAddress() {
-  const view = location.hash.slice(1).split(',').map(Number);
+  const parts = location.hash.slice(1).split(','), view = parts.slice(0, 3).map(Number);
   const [lat, lon, zoom] = view.length === 3 && view.every(Number.isFinite) ? view : [28, 10, 2];
   map.setView([lat, lon], zoom);
+  if (parts[3]) {
+    pin.setLatLng([lat, lon]).addTo(map).unbindTooltip()
+      .bindTooltip(element('b', '', parts[3]), {permanent: true, direction: 'top', offset: [0, -8]});
+  }
 }
 
 /** The sea dims the ranges, so that land stands out. Closer in, where its coast is too rough, all is half dimmed. */
@@ -52,35 +66,53 @@ async function addSea() {
 }
 
 async function poll() {
+  const late = setTimeout(() => showBadge(outage ?? 'no answer', {bad: true, stale: true}), LATE_MS);
   try {
-    if (!document.hidden) update(await api('v1/status'));
+    if (!document.hidden) update(await api('v1/status', TIMEOUT_MS));
   } catch (error) {
-    showHealth('no status', [error.message]);
+    setOutage('no status');
+    showProblems([error.name === 'TimeoutError' ? 'The gateway does not answer.' : error.message], [], goTo);
   }
+  clearTimeout(late);
   setTimeout(poll, POLL_MS);
 }
 
+function setOutage(reason) {
+  if (reason !== outage && nodes.length) logEvent('server', reason ? 'bad' : '', reason ?? 'status is back', '');
+  outage = reason;
+  if (reason) showBadge(reason, {bad: true, stale: true});
+}
+
 function update(status) {
-  const before = ranges;
+  const all = status.ranges.map(range => ({...range, from: positionOfKey(range.start), to: positionOfKey(range.end)}));
+  showProblems(status.problems.map(({what, remedy}) => `${what} ${remedy}`), all, goTo);
+  setOutage(status.current ? null : 'control range down');
+  if (outage) return;
+  const before = {nodes, ranges};
   nodes = status.nodes;
-  ranges = status.ranges.filter(range => range.kind === 'ground')
-    .map(range => ({...range, from: positionOfKey(range.start), to: positionOfKey(range.end)}))
-    .sort((a, b) => a.from - b.from || a.to - b.to);
-  showHealth(`${nodes.filter(node => node.state === 'up').length} of ${plural(nodes.length, 'server')} up`,
-    status.problems.map(({what, remedy}) => `${what} ${remedy}`));
+  ranges = all.filter(range => range.kind === 'ground').sort((a, b) => a.from - b.from || a.to - b.to);
+  showBadge(`${nodes.filter(node => node.state === 'up').length} of ${plural(nodes.length, 'server')} up`,
+    {bad: status.problems.length > 0, stale: false});
   showTotals(status.totals);
   showNodes();
   showColourChoices();
   paintRanges();
-  $('busiest').replaceChildren(...ranges.filter(range => range.heat >= 0.001).sort((a, b) => b.heat - a.heat).slice(0, 3)
-    .map(range => link(range, nameOf(range), element('span', 'dim', loadOf(range)))));
-  if (before.length) changesBetween(before, ranges).slice(-EVENTS_SHOWN).forEach(announce);
+  showBusiest();
+  if (!before.nodes.length) return;
+  changesBetween(before.ranges, ranges).slice(-EVENTS_SHOWN).forEach(announce);
+  for (const {state, text} of serverChanges(before.nodes, nodes)) logEvent('server', state === 'up' ? '' : 'bad', state, text);
 }
 
-function showHealth(text, problems) {
-  $('health').textContent = text;
-  $('health').classList.toggle('bad', problems.length > 0);
-  $('problems').replaceChildren(...problems.slice(0, 3).map(problem => element('li', '', problem)));
+/** The buttons stay and only their contents change, so that a click or the focus outlasts an update. */
+function showBusiest() {
+  const busiest = ranges.filter(range => range.heat >= 0.001).sort((a, b) => b.heat - a.heat).slice(0, 3);
+  const rows = $('busiest').children;
+  while (rows.length > busiest.length) rows[rows.length - 1].remove();
+  busiest.forEach((range, at) => {
+    if (!rows[at]) $('busiest').append(element('li', '', element('button', '')));
+    Object.assign(rows[at].firstChild, {title: range.id, onclick: () => goTo(range)})
+      .replaceChildren(element('span', '', nameOf(range)), element('span', 'dim', loadOf(range)));
+  });
 }
 
 function showTotals({splits, merges, moves}) {
@@ -93,7 +125,8 @@ function showTotals({splits, merges, moves}) {
 function showNodes() {
   const fullest = Math.max(1, ...nodes.map(node => node.items));
   const byZone = (a, b) => `${a.zone} ${a.name}`.localeCompare(`${b.zone} ${b.name}`, 'en', {numeric: true});
-  $('nodes').replaceChildren(...nodes.toSorted(byZone).map(node => {
+  const troubledFirst = (a, b) => (a.state === 'up') - (b.state === 'up');
+  $('nodes').replaceChildren(...nodes.toSorted(byZone).sort(troubledFirst).map(node => {
     const bar = tinted(element('span', 'bar'), node.name);
     bar.style.width = `${100 * node.items / fullest}%`;
     return element('li', '', serverLabel(node.name), element('span', 'dim', node.zone),
@@ -114,33 +147,52 @@ function showColourChoices() {
 function paintRanges() {
   const choice = $('colour').value;
   const inZone = new Set(nodes.filter(node => `zone:${node.zone}` === choice).map(node => node.name));
-  const up = new Set(nodes.filter(node => node.state === 'up').map(node => node.name));
+  const running = new Set(nodes.filter(isRunning).map(node => node.name));
   const hottest = ranges.reduce((most, range) => Math.max(most, range.heat), 0.01);
-  ground.show(ranges.map(({from, to, heat, leader, replicas}) => {
+  ground.show(ranges.map(range => {
+    const {from, to, heat, leader, replicas} = range;
     const server = choice === 'leader' ? leader : replicas.find(name => inZone.has(name));
     const warmth = Math.round(Math.sqrt(heat / hottest) * (HEAT_RAMP.length - 1));
-    const colour = choice === 'heat' ? HEAT_RAMP[warmth] : up.has(server) ? colourOf(server) : [110, 110, 110];
-    return {from, to, fill: [...colour, choice === 'heat' ? 170 + 15 * warmth : 135], edge: [...colour.map(c => c + 40), 255]};
+    const colour = choice === 'heat' ? HEAT_RAMP[warmth] : running.has(server) ? colourOf(server) : GREY;
+    return {from, to, fill: [...colour, choice === 'heat' ? 170 + 15 * warmth : 135], edge: [...colour.map(c => c + 40), 255],
+      ...TROUBLE[troubleOf(range, running)]};
   }));
+  const troubles = Map.groupBy(ranges, range => troubleOf(range, running));
+  const key = (className, colour, text) => {
+    const entry = element('span', `server ${className}`, text);
+    entry.style.setProperty('--colour', `rgb(${colour.slice(0, 3)})`);
+    return entry;
+  };
+  const count = kind => plural(troubles.get(kind).length, 'range');
+  $('legend').replaceChildren(
+    ...troubles.has('failing') ? [key('bad', TROUBLE.failing.fill, `${count('failing')} without a majority`)] : [],
+    ...troubles.has('risk') ? [key('', TROUBLE.risk.stripe, `${count('risk')} missing a replica`)] : [],
+    ...choice === 'heat' ? [...HEAT_RAMP.map((colour, step) =>
+      key('', colour, `${compact(100 * hottest * (step / (HEAT_RAMP.length - 1)) ** 2)}%`)), 'of the load that splits'] : []);
 }
 
 function announce({range, kind, text}) {
-  const time = element('span', 'dim', new Date().toLocaleTimeString('en-GB'));
-  $('events').prepend(link(range, time, element('b', '', kind), text));
-  $('events').children[EVENTS_SHOWN]?.remove();
+  Object.assign(logEvent('range', '', kind, text), {title: range.id, onclick: () => goTo(range)});
   const ripple = L.circleMarker([range.lat, range.lon], {radius: 16, className: 'ripple', interactive: false}).addTo(map);
   setTimeout(() => ripple.remove(), 2500);
 }
 
-function link(range, ...content) {
-  const button = element('button', '', ...content);
-  button.addEventListener('click', () => map.fitBounds(L.latLng(range.lat, range.lon).toBounds(4 * widthOf(range))));
-  return element('li', '', button);
+/** Each topic keeps its own lines, so that the repairs after a failure do not push the failure out. */
+function logEvent(topic, className, kind, text) {
+  const line = element(topic === 'range' ? 'button' : 'p', className,
+    element('span', 'dim', new Date().toLocaleTimeString('en-GB')), element('b', '', kind), element('span', '', text));
+  $('events').prepend(element('li', `about-${topic}`, line));
+  $('events').querySelectorAll(`.about-${topic}`)[EVENTS_SHOWN]?.remove();
+  return line;
+}
+
+function goTo(range) {
+  map.fitBounds(L.latLng(range.lat, range.lon).toBounds(4 * widthOf(range)));
 }
 
 function describe(range) {
   $('pointed').textContent = range
-    ? `Range ${nameOf(range)} on ${range.replicas.join(', ')} · ${compact(range.items)} items · ${loadOf(range)}` : '';
+    ? `Range ${range.id} on ${range.replicas.join(', ')} · ${compact(range.items)} items · ${loadOf(range)}` : '';
 }
 
 function loadOf(range) {

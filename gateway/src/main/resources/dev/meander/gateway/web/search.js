@@ -1,33 +1,38 @@
-// A click runs a search and shows its circle, its covering, its items and the servers asked.
+// A click or a typed place runs a search, and shows its circle, its covering, its items and the servers asked.
 
 import {positionOfKey} from './curve.js';
-import {CurveLayer} from './layers.js';
-import {$, api, element, metres, plural, serverLabel} from './view.js';
+import {CurveLayer, circleLayer} from './layers.js';
+import {$, api, element, metres, nearestCopy, plural, serverLabel} from './view.js';
 
 const AUTO_RADIUS_PIXELS = 80;
+/** A value may be a megabyte, so only these few are fetched unasked. */
+const VALUES_SHOWN = 7;
 
 export function enableSearch(map) {
   const covering = new CurveLayer({pane: 'overlayPane', zIndex: 0});
   const marks = L.layerGroup().addTo(map);
-  let centre, newest = 0;
+  let dots = [], newest = 0;
 
   async function search() {
-    if (!centre || !$('search').reportValidity()) return;
+    const centre = typedPlace();
+    $('place').setCustomValidity(centre ? '' : 'Give a latitude and a longitude, such as 52.52, 13.4');
+    if (!$('search').reportValidity()) return;
+    const inView = L.latLng(centre.lat, nearestCopy(centre.lng, map.getCenter().lng));
+    if (!map.getBounds().contains(inView)) map.panTo(inView, {animate: false});
     const mine = ++newest;
     const radius = $('radius').value === '' ? autoRadius(map, centre) : $('radius').value * 1000;
     const query = new URLSearchParams(
-      {lat: centre.lat, lon: centre.wrap().lng, radius_m: radius, limit: $('limit').value, explain: true});
+      {lat: centre.lat, lon: centre.lng, radius_m: radius, limit: $('limit').value, values: false, explain: true});
     if ($('layer').value) query.set('layer', $('layer').value);
     const began = performance.now();
     const answer = await api(`v1/near?${query}`).catch(error => ({error}));
     if (mine !== newest) return;
-    marks.clearLayers().addLayer(L.circle(centre, {radius, color: '#fff', weight: 2, fill: false}));
+    clear();
+    marks.addLayer(circleLayer(centre, radius, {color: '#fff', weight: 2, interactive: false}));
+    $('clear').hidden = false;
     $('summary').className = answer.error ? 'bad' : '';
     if (answer.error) {
-      covering.show([]);
       $('summary').textContent = answer.error.message;
-      $('asked').replaceChildren();
-      $('results').replaceChildren();
     } else {
       show(answer, radius, performance.now() - began);
     }
@@ -36,27 +41,59 @@ export function enableSearch(map) {
   function show({items, count, explain}, radius, millis) {
     covering.addTo(map).show(explain.covering.map(({start, end}) => (
       {from: positionOfKey(start), to: positionOfKey(end), fill: [255, 255, 255, 36], edge: [255, 255, 255, 130]})));
-    for (const item of items) {
-      const lon = item.lon + 360 * Math.round((centre.lng - item.lon) / 360);
-      L.circleMarker([item.lat, lon], {radius: 2, weight: 0.5, color: '#0b1220', fillColor: '#fff', fillOpacity: 1})
-        .bindTooltip(element('span', '', `${item.layer}/${item.id} ${valueOf(item)}`))
-        .addTo(marks);
-    }
+    dots = items.map(item => {
+      const tip = element('span', '', `${item.layer}/${item.id} `);
+      return L.circleMarker([item.lat, item.lon], {radius: 2, weight: 0.5, color: '#0b1220', fillColor: '#fff', fillOpacity: 1})
+        .bindTooltip(tip).once('tooltipopen', async () => tip.append(await valueOf(item))).addTo(marks);
+    });
+    followView();
     const found = count === Number($('limit').value) ? `Nearest ${count}` : plural(count, 'item');
     $('summary').textContent = `${found} within ${metres(radius)}, in ${millis.toFixed(0)} ms`;
     $('asked').replaceChildren(`${plural(explain.ranges.length, 'range')}, ${plural(explain.servers.length, 'server')} asked`,
       ...explain.servers.map(serverLabel));
-    $('results').replaceChildren(...items.map(item => element('li', '',
-      element('span', 'dim', metres(item.distance_m)),
-      element('span', 'name', `${item.layer}/${item.id}`),
-      element('span', 'value dim', valueOf(item)))));
+    $('results').replaceChildren(...items.map((item, at) => {
+      const value = element('span', 'value dim');
+      const row = element('li', '',
+        element('span', 'dim', metres(item.distance_m)), element('span', 'name', `${item.layer}/${item.id}`), value);
+      const fill = async () => value.textContent = await valueOf(item);
+      if (at < VALUES_SHOWN) fill();
+      else row.addEventListener('pointerenter', fill, {once: true});
+      return row;
+    }));
   }
 
+  /** The view jumps by a whole turn at the date line, and the dots go with it. */
+  function followView() {
+    for (const dot of dots) {
+      const {lat, lng} = dot.getLatLng(), near = nearestCopy(lng, map.getCenter().lng);
+      if (near !== lng) dot.setLatLng([lat, near]);
+    }
+  }
+
+  function clear() {
+    newest++;
+    dots = [];
+    marks.clearLayers();
+    covering.show([]);
+    ['summary', 'asked', 'results'].forEach(id => $(id).replaceChildren());
+    $('clear').hidden = true;
+  }
+
+  map.on('moveend', followView);
   map.on('click', ({latlng}) => {
-    centre = latlng;
+    $('place').value = `${latlng.lat.toFixed(6)}, ${latlng.wrap().lng.toFixed(6)}`;
     search();
   });
-  $('search').addEventListener('change', search);
+  $('clear').addEventListener('click', clear);
+  $('search').addEventListener('submit', event => {
+    event.preventDefault();
+    search();
+  });
+}
+
+function typedPlace() {
+  const [lat, lon, ...rest] = $('place').value.trim().split(/[\s,]+/).map(parseFloat);
+  return !rest.length && Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? L.latLng(lat, lon) : null;
 }
 
 function autoRadius(map, centre) {
@@ -64,6 +101,7 @@ function autoRadius(map, centre) {
   return Number(centre.distanceTo(rim).toPrecision(2));
 }
 
-function valueOf(item) {
+async function valueOf({layer, id}) {
+  const item = await api(`v1/layers/${encodeURIComponent(layer)}/items/${encodeURIComponent(id)}`).catch(() => ({}));
   return item.value_base64 ? '(binary)' : (item.value ?? '').slice(0, 60);
 }

@@ -8,6 +8,11 @@ export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximum
 export const plural = (count, noun) => `${count} ${noun}${count === 1 ? '' : 's'}`;
 export const metres = m => m < 1000 ? `${m.toFixed(m < 10 ? 1 : 0)} m` : `${(m / 1000).toFixed(m < 1e5 ? 1 : 0)} km`;
 
+/** The longitude of the same meridian in the copy of the world that is nearest to `near`. */
+export const nearestCopy = (lon, near) => lon + 360 * Math.round((near - lon) / 360);
+/** Shifts of longitude, for the copies of the world that can be in view. */
+export const COPIES = [-360, 0, 360];
+
 export function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), {className});
   made.append(...children);
@@ -30,9 +35,10 @@ export function tinted(made, server) {
 
 export const serverLabel = name => tinted(element('span', 'server', name), name);
 
-export async function api(path) {
+export async function api(path, timeoutMs = 30000) {
   const token = $('token').value;
-  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {}});
+  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {},
+    signal: AbortSignal.timeout(timeoutMs)});
   $('login').hidden = response.status !== 401;
   const body = await response.json();
   if (!response.ok) throw new Error(body.error.message);

@@ -1,0 +1,38 @@
+// Says what is wrong: the badge, the problems, and which ranges are in danger.
+
+import {nameOf} from './changes.js';
+import {$, element} from './view.js';
+
+const RUNNING = new Set(['up', 'full', 'draining', 'drained']);
+let shownProblems;
+
+export const isRunning = node => RUNNING.has(node.state);
+
+/** 'failing' without a majority, 'risk' with a replica missing, or else null. `running` holds servers' names. */
+export function troubleOf({replicas, old_disks}, running) {
+  const voters = replicas.length + old_disks.length, present = replicas.filter(name => running.has(name)).length;
+  return 2 * present <= voters ? 'failing' : present < voters ? 'risk' : null;
+}
+
+/** `stale` greys out the figures and the map, which then show the past. */
+export function showBadge(text, {bad, stale}) {
+  if ($('health').textContent !== text) $('health').textContent = text;
+  $('health').classList.toggle('bad', bad);
+  document.body.classList.toggle('stale', stale);
+}
+
+/** Ranges that the texts name get the map's names, and those on the ground become buttons that call `goTo`. */
+export function showProblems(texts, ranges, goTo) {
+  // Rebuilding the list would drop a click or a selection.
+  if (String(texts) === shownProblems) return;
+  shownProblems = String(texts);
+  const byId = new Map(ranges.map(range => [String(range.id), range]));
+  const named = word => {
+    const range = byId.get(word);
+    if (!range) return word;
+    if (range.kind !== 'ground') return Object.assign(element('span', '', `${nameOf(range)} (${range.kind})`), {title: word});
+    return Object.assign(element('button', '', nameOf(range)), {title: word, onclick: () => goTo(range)});
+  };
+  $('problems').replaceChildren(...texts.map(text =>
+    element('li', '', ...text.startsWith('Ranges') ? text.split(/(?<=[:,] )(\d+)/).map(named) : [text])));
+}
