@@ -54,8 +54,7 @@ spreads there too.
 
 - **A machine as a zone.** It needs no new rule, but a silent zone is waited for for half an hour, and machines would be ignored inside real zones.
 - **Equal data, and only work by cores.** Calm work follows the data, so the two terms of the score would pull against each other for good.
-- **Shares by all cores.** A range brings its writes, which one loop orders and at most four threads apply; the fourth comes at 8 cores
-  (those threads [gained nothing](write-cost.md#applying-on-several-threads-lost) and are gone, and the limit of 8 has not been weighed again). A server
+- **Shares by all cores.** A range brings its writes, which one loop orders and at most four threads apply; the fourth comes at 8 cores. A server
   of 32 cores beside one of 2 would get 16 times the writes. So shares stop at 8, which wastes cores on a mixed cluster that only reads.
 - **Limits in plain proportion to cores.** The limit on one core is a tenth of it, because that core also writes. A tenth of eight cores is not short.
 - **One `busy-ms` for any mix.** At the value for searches, 32,000 writes a second would have been a quarter of a busy server, and hardly spread.

@@ -69,7 +69,38 @@ The changes of 9eaecf8 were timed together. In profiles, receipts and rows went 
 What is left of the loops at saturation: applying on the ground 33%, at home 13%, sockets 11%, parsing and writing messages about 10%. Applying alone is 17 µs, and checkpoints and merges 10 more, so 25 µs is out of reach of the write path. Keeping a batch as
 its bytes could save a part of that 10%, and was not built.
 
-### Applying on several threads lost
+### Applying on several threads, and a wrong conclusion
 
-6acecb5 had up to three threads apply different ranges' entries while the loop took part and waited. It cost 8 to 10 µs more a write, and the queue at 80,000 was no shorter. We suspect that a round's work, a few hundred µs,
-is too little: rounds end every 0.3 ms, and a helper must first wake. It was not measured beside searches, where it would also hide the waits for row locks. Lifting the limit needs loops that own their ranges.
+6acecb5 has up to three threads apply different ranges' entries while the loop takes part and waits. It cost 8 to 10 µs more a write and shortened no queue, so 852bef2 took it out. That was wrong: the loop still
+cut its rounds into slices of 0.3 ms, for searches that had moved to other threads. At 80,000 moves a second, with switches taking turns in one run, four seconds each:
+
+| Slices | Threads that apply | CPU | p50 / p99, ms |
+|---|---|---|---|
+| 0.3 ms | 1 | 50 | 42 / 141 |
+| 2 ms | 1 | 52 | 22 / 71 |
+| 20 ms | 1 | 49 | 23 / 66 |
+| 20 ms, and a pulse of 4 ms | 1 | 47 | 16 / 41 |
+| **20 ms** | **4** | 63 | 9.9 / 27 |
+
+So the threads are back, for a quarter more CPU, and slices are long where searches have threads of their own. Neither has been measured beside searches.
+
+## The mix on 24 servers
+
+950 operations a second each, one run of each. The second is db062fb or just after, with one thread applying and short slices.
+
+| | CPU for an operation | Write p50 / p99, ms | Query p99, ms |
+|---|---|---|---|
+| 40a14a3, while the host took some CPU | 491 | 5.1 / 22 | 6.9 |
+| Now | 496 | 4.4 / 11 | 3.2 |
+
+## A shorter wait for a dead server
+
+Three servers, 1,000 operations a second; two were frozen in turn and the third killed. Then six servers shared one core with 40 busy loops for 35 s. One run each.
+
+| `lease.ms`, election ticks | Longest write, ms | Longest query, ms | Starved: elections, readers dropped, failed calls |
+|---|---|---|---|
+| **2000, 10** | 2,245 to 2,261 | 28 | 0, 2, 251 |
+| 1200, 10 | 1,343 to 1,409 | 240 | |
+| 1200, 6 | 1,319 to 1,368 | 28 | 0, 18, 286 |
+
+The last row meets the aim of 1.5 s. The defaults are unchanged: it dropped nine times the readers when starved, and has had only this one run.

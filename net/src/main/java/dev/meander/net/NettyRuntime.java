@@ -37,6 +37,8 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     private final Security security;
     private final PassLoop loop;
     private final ThreadPoolExecutor lookups;
+    private final Helpers helpers;
+    private volatile boolean hasReadThreads;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** The threads of its read links, which end with it. */
@@ -54,6 +56,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
                 new ArrayBlockingQueue<>(4096),
                 new DefaultThreadFactory(threadName + "-lookup", true));
         lookups.allowCoreThreadTimeOut(true);
+        this.helpers = new Helpers(new DefaultThreadFactory(threadName + "-helper", true));
     }
 
     /** Whatever a task or a link's handler throws goes to {@code onUncaught}, on the loop, which then carries on. */
@@ -117,8 +120,18 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public boolean hasReadThreads() {
+        return hasReadThreads;
+    }
+
+    @Override
     public int processors() {
         return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public void runTogether(List<Runnable> tasks) {
+        helpers.run(tasks);
     }
 
     @Override
@@ -214,6 +227,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
             Occupancy occupancy,
             int readThreads,
             Function<Loop, Link.Handler> readHandler) {
+        hasReadThreads = readThreads > 0;
         SocketLink.Listener shared = new SocketLink.Listener(occupancy, new ReadThreads(readThreads, number -> {
             NettyRuntime child = new NettyRuntime("query" + number, originNanos, security, loop::uncaught);
             children.add(child);
@@ -267,6 +281,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
         if (closed.compareAndSet(false, true)) {
             execute(() -> {
                 lookups.shutdownNow();
+                helpers.close();
                 children.forEach(NettyRuntime::beginClosing);
                 loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             });

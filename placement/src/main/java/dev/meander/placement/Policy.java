@@ -41,7 +41,7 @@ public record Policy(
 
     /**
      * For a server of so many cores. They all search one range at once, so a split for searches helps only when the
-     * server is short. Writes are applied by one thread, so their limit stays.
+     * server is short. One range's writes are applied by one thread, so their limit stays.
      */
     public Policy onCores(double cores) {
         return with(hotWrites, hotReadMicros + spareReadMicros(cores), busyMicros);
@@ -55,8 +55,9 @@ public record Policy(
     /** The work of this mix at which a server of so many cores is busy: with its writes or with its searches. */
     double busyMicros(double cores, Traffic mix) {
         double writing = mix.work() == 0 ? 1 : new Traffic(mix.writes(), 0).work() / mix.work();
+        double applyThreads = Math.max(1, cores / 2);
         double searchers = 1 + LIMITS_PER_SPARE_CORE * Machines.spare(cores);
-        return busyMicros * Math.min(1 / writing, searchers);
+        return busyMicros * Math.min(applyThreads / writing, searchers);
     }
 
     /** For servers that can do this share of a fast one's work. */

@@ -1,5 +1,6 @@
 package dev.meander.protocol;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -40,9 +41,19 @@ public interface Loop extends Executor {
         execute(task);
     }
 
+    /** Whether other threads answer the searches, so that long work here keeps none waiting. */
+    default boolean hasReadThreads() {
+        return false;
+    }
+
     /** How many threads could run at once. */
     default int processors() {
         return 1;
+    }
+
+    /** From the loop only. Runs the tasks, on several threads if it has them, and returns when all have ended. */
+    default void runTogether(List<Runnable> tasks) {
+        tasks.forEach(Runnable::run);
     }
 
     void schedule(long delayNanos, Runnable task);

@@ -1,5 +1,7 @@
 package dev.meander.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.util.ArrayDeque;
@@ -79,6 +81,24 @@ public final class Changes {
 
     public void deleteRecord(long id) {
         add(0, target -> target.setRecord(id, null));
+    }
+
+    /** Copies the other's changes, which must all be of rows, and leaves it empty for further use. */
+    public void takeRows(Changes other) {
+        checkArgument(other.steps.isEmpty(), "only rows can be taken");
+        for (RowBlock chunk : other.chunks) {
+            if (chunk.size() > 0) {
+                room(chunk.size()).append(chunk);
+                bytes += chunk.size();
+            }
+        }
+        rows += other.rows;
+        other.rows = 0;
+        other.bytes = 0;
+        // The last chunk is most often the largest, so one soon holds a whole round.
+        other.chunks.subList(0, Math.max(0, other.chunks.size() - 1)).clear();
+        other.chunks.removeIf(chunk -> chunk.bytes().length > MAX_CHUNK_BYTES);
+        other.chunks.forEach(RowBlock::clear);
     }
 
     /** Takes over the other's changes, without copying. It must not be used again. */
@@ -169,14 +189,19 @@ public final class Changes {
 
     private RowBlock reserve(int nameAndValueBytes) {
         int size = PackedRow.HEADER_BYTES + nameAndValueBytes;
+        RowBlock chunk = room(size);
+        rows++;
+        bytes += size;
+        return chunk;
+    }
+
+    private RowBlock room(int size) {
         if (chunks.isEmpty() || chunks.getLast().room() < size) {
             chunks.add(
                     size <= MAX_CHUNK_BYTES && !spare.isEmpty()
                             ? spare.remove()
                             : new RowBlock(Math.max(size, Math.clamp(bytes, FIRST_CHUNK_BYTES, MAX_CHUNK_BYTES))));
         }
-        rows++;
-        bytes += size;
         return chunks.getLast();
     }
 

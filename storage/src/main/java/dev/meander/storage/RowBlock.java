@@ -33,6 +33,11 @@ final class RowBlock {
         size = valueStart + length;
     }
 
+    void append(RowBlock other) {
+        System.arraycopy(other.bytes, 0, bytes, size, other.size);
+        size += other.size;
+    }
+
     void delete(Key key, byte[] name) {
         size = PackedRow.putHead(bytes, size, key, name, PackedRow.DELETED);
     }

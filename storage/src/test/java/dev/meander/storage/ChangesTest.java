@@ -22,8 +22,30 @@ class ChangesTest {
         put(next, 5500, 5502, 1 << 20);
         put(next, 5502, 8000, 1000);
 
+        assertThat(cells(next)).isEqualTo(LongStream.range(5000, 8000).boxed().toList());
+    }
+
+    @Test
+    void takenRowsKeepTheirOrderAndTheirSourceCanBeFilledAgain() {
+        Changes all = new Changes();
+        Changes scratch = new Changes();
+        long next = 0;
+        for (int valueBytes : new int[] {10, 1000, 100_000, 1 << 20, 10, 1000}) {
+            put(all, next, next + 1, 10);
+            put(scratch, next + 1, next + 10, valueBytes);
+            next += 10;
+            long bytes = all.bytes() + scratch.bytes();
+            all.takeRows(scratch);
+            all.takeRows(scratch);
+            assertThat(all.bytes()).isEqualTo(bytes);
+        }
+        assertThat(cells(all)).isEqualTo(LongStream.range(0, next).boxed().toList());
+        assertThat(all.rows()).isEqualTo(60);
+    }
+
+    private static List<Long> cells(Changes changes) {
         List<Long> cells = new ArrayList<>();
-        next.replayPacked(new Changes.PackedTarget() {
+        changes.replayPacked(new Changes.PackedTarget() {
             @Override
             public void row(PackedRow row) {
                 cells.add(row.cell);
@@ -35,7 +57,7 @@ class ChangesTest {
             @Override
             public void setRecord(long id, byte @Nullable [] value) {}
         });
-        assertThat(cells).isEqualTo(LongStream.range(5000, 8000).boxed().toList());
+        return cells;
     }
 
     private static void put(Changes changes, long fromCell, long toCell, int valueBytes) {

@@ -12,6 +12,12 @@ public final class SharedLock {
     /** Some 30 µs. Most holders are done by then, which is sooner than it takes to sleep and be woken. */
     private static final int SPINS = 1000;
 
+    /**
+     * Held by a writer while it waits. Two that waited at once could each keep out a reader which holds the lock that
+     * the other wants.
+     */
+    private static final Object WAITING_WRITER = new Object();
+
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 
     public void lockRead() {
@@ -29,7 +35,9 @@ public final class SharedLock {
         Lock write = lock.writeLock();
         if (!write.tryLock()) {
             spinWhile(() -> lock.getReadLockCount() > 0);
-            write.lock();
+            synchronized (WAITING_WRITER) {
+                write.lock();
+            }
         }
     }
 

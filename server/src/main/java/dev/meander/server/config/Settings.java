@@ -53,6 +53,11 @@ public final class Settings {
         return threads > 0 ? threads - 1 : Math.max(0, Runtime.getRuntime().availableProcessors() - 2);
     }
 
+    /** Threads that apply entries, the loop among them. A round seldom has work for more than four. */
+    public int applyThreads(int processors) {
+        return Math.clamp((get(Setting.THREADS) > 0 ? get(Setting.THREADS) : processors) / 2, 1, 4);
+    }
+
     public Policy placement() {
         return new Policy(
                 get(Setting.RANGE_MAX_ITEMS),

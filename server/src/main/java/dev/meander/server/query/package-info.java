@@ -10,8 +10,8 @@
  *   <li>The row lock of each range that it reads. The loop takes that alone to apply an entry.
  * </ol>
  *
- * The loop is the only writer. It waits for a row lock only while it holds no other lock, or holds the layout lock and so
- * has no reader to wait for. Reads therefore take row locks in any order, without deadlock.
+ * The writers are the loop and, while it waits for them, the threads that help it apply entries. Only one writer at a time waits for a
+ * lock. It then holds no other, or holds the layout lock and so has no reader to wait for. Reads therefore take row locks in any order, without deadlock.
  *
  * <p><b>One instant.</b> No range that a read holds can change, so all its rows were there together when it took the last
  * lock. A lease may have ended since it took the first, and an item may then have left the last range for the first unseen.

@@ -2,16 +2,23 @@ package dev.meander.server.range;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Protos;
 import dev.meander.server.range.Replica.Status;
+import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a replica's committed entries, as far as its rows are in memory and the checkpoints keep up. */
 final class Applier {
+    /** Of one range's entries in one parallel run, during which the loop does nothing else. */
+    private static final long MAX_JOB_BYTES = 64 << 10;
+
     private final Replica replica;
     private final ReplicaHost host;
     private final ReplicaHost.Store store;
@@ -57,12 +64,18 @@ final class Applier {
             }
             applied++;
             store.changed(replica);
-            Object result = apply(entry, command);
-            replica.lease.applied();
-            if (leadership != null) {
-                leadership.applied(applied, result);
-            }
+            settle(apply(entry, command), leadership);
         }
+    }
+
+    /** The next committed entries, for another thread to apply as far as they are writes. Null if there are none. */
+    ParallelApply.@Nullable Job job(long nowNanos) {
+        // An import's ranges decide at each entry whether to stay in memory.
+        if (!mayApply() || !replica.state().resident() || memory.isImporting() || store.isBacklogged()) {
+            return null;
+        }
+        replica.use(nowNanos);
+        return new Writes();
     }
 
     private boolean mayApply() {
@@ -70,6 +83,14 @@ final class Applier {
                 && replica.status == Status.ACTIVE
                 && !replica.isQuarantined()
                 && !memory.isLoading(replica);
+    }
+
+    /** After each entry. */
+    private void settle(@Nullable Object result, @Nullable Leadership leadership) {
+        replica.lease.applied();
+        if (leadership != null) {
+            leadership.applied(applied, result);
+        }
     }
 
     private static boolean changesRows(Command command) {
@@ -89,11 +110,46 @@ final class Applier {
             case SPLIT, MERGE -> host.reshape(replica, command);
             case ACTION_NOT_SET -> {}
             default -> {
-                checkState(
-                        replica.descriptor().getFrozenInto() == 0, "range %s changes behind its freeze", replica.id());
-                return replica.state().apply(command, store.changes());
+                return applyToRows(command, store.changes());
             }
         }
         return null;
+    }
+
+    private @Nullable Object applyToRows(Command command, Changes changes) {
+        checkState(replica.descriptor().getFrozenInto() == 0, "range %s changes behind its freeze", replica.id());
+        return replica.state().apply(command, changes);
+    }
+
+    private final class Writes implements ParallelApply.Job {
+        private final List<@Nullable Object> results = new ArrayList<>(2);
+
+        @Override
+        public long bytes() {
+            return Math.min(MAX_JOB_BYTES, raft.committedBytesAfter(applied));
+        }
+
+        @Override
+        public void apply(Changes changes) {
+            long bytes = 0;
+            for (long index = applied + 1; index <= raft.commit() && bytes < MAX_JOB_BYTES; index++) {
+                ByteString entry = raft.entry(index).getCommand();
+                Command command = Protos.parseInPlace(Command.parser(), entry);
+                if (!command.hasSteps() && !command.hasHome()) {
+                    return;
+                }
+                results.add(applyToRows(command, changes));
+                bytes += entry.size();
+            }
+        }
+
+        @Override
+        public void finish() {
+            for (Object result : results) {
+                applied++;
+                store.changed(replica);
+                settle(result, replica.leadership().orElse(null));
+            }
+        }
     }
 }

@@ -30,6 +30,7 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.ReaderReport;
 import dev.meander.wire.ReplicaRecord;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
 public final class Replica implements Member {
@@ -356,6 +357,10 @@ public final class Replica implements Member {
         host.wake(this);
         idle = settled && tickedIndex == applied() && tickedIndex == raft.lastIndex();
         tickedIndex = raft.lastIndex();
+    }
+
+    ParallelApply.@Nullable Job applyJob(long nowNanos) {
+        return applier.job(nowNanos);
     }
 
     /** Does all that the last inputs have made possible. */

@@ -58,6 +58,9 @@ interface ReplicaHost {
         boolean prepare(Replica replica, Command command, long nowNanos);
 
         boolean hasRoomForLogs();
+
+        /** Whether a bulk import is under way. */
+        boolean isImporting();
     }
 
     /** This server's replica of another range. */

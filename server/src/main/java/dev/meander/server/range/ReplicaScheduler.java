@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
  */
 final class ReplicaScheduler {
     private static final long SLICE_NANOS = 300_000;
+    /** Where no search waits for the loop. A round is then seldom cut, so its entries can be applied together. */
+    private static final long LONG_SLICE_NANOS = 20_000_000;
     /** On a saturated loop the work gets a quarter of the time. With half, a burst of it would queue up the queries. */
     private static final int WAIT_PER_SLICE = 3;
     /** Work that never runs out must not hold back acknowledgements and heartbeats. */
@@ -73,7 +75,8 @@ final class ReplicaScheduler {
     private void runSlice() {
         long now = loop.nanos();
         // On a saturated server a fixed slice would get next to none of the time, and its ranges would stall.
-        sliceEndNanos = now + Math.max(SLICE_NANOS, (now - readyNanos) / WAIT_PER_SLICE);
+        sliceEndNanos = now
+                + Math.max(loop.hasReadThreads() ? LONG_SLICE_NANOS : SLICE_NANOS, (now - readyNanos) / WAIT_PER_SLICE);
         while (runNext()) {
             if (isSliceOver() && !isIdle()) {
                 giveWay();

@@ -63,6 +63,9 @@ public final class Replicas {
     private final ReplicaTable table;
     private final Lifecycle lifecycle;
     private final Reshaping reshaping;
+    private final ParallelApply parallelApply;
+    /** The replicas that have been woken since any last took a turn. None is in it twice. */
+    private final List<Replica> woken = new ArrayList<>();
 
     /** Some replica may not be idle. */
     private boolean stirring = true;
@@ -92,6 +95,9 @@ public final class Replicas {
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
                 services, cadence, peers, quarantine, batcher, syncs, scheduler, persistence, residency, new Host());
         this.lifecycle = new Lifecycle(parts, table, persistence, residency, rollback, this::redeliver);
+        this.parallelApply = new ParallelApply(
+                services.loop(),
+                services.settings().applyThreads(services.loop().processors()));
         this.reshaping = new Reshaping(services, table, lifecycle, persistence, states);
         this.snapshotReceiver =
                 new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
@@ -293,6 +299,22 @@ public final class Replicas {
         hit.forEach(Replica::wake);
     }
 
+    /** Before the first of the woken replicas takes its turn. */
+    private void applyTogether() {
+        if (woken.size() > 1 && parallelApply.hasThreads()) {
+            long now = services.loop().nanos();
+            List<ParallelApply.Job> jobs = new ArrayList<>(woken.size());
+            for (Replica replica : woken) {
+                ParallelApply.Job job = replica.applyJob(now);
+                if (job != null) {
+                    jobs.add(job);
+                }
+            }
+            parallelApply.run(jobs, persistence.changes());
+        }
+        woken.clear();
+    }
+
     private void redeliver(Replica replica) {
         inbox.redeliver(replica);
     }
@@ -313,7 +335,9 @@ public final class Replicas {
         public void wake(Replica replica) {
             if (!replica.awake) {
                 replica.awake = true;
+                woken.add(replica);
                 scheduler.addTurn(() -> {
+                    applyTogether();
                     replica.awake = false;
                     if (replica.status == Status.ACTIVE) {
                         replica.advance();

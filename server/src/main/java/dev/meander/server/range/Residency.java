@@ -77,7 +77,8 @@ final class Residency implements ReplicaHost.Memory {
         this.budget = services.settings().memoryBytes();
     }
 
-    boolean isImporting() {
+    @Override
+    public boolean isImporting() {
         return importing;
     }
 

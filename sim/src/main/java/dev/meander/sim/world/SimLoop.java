@@ -82,6 +82,7 @@ public final class SimLoop implements Loop {
         };
     }
 
+    /** Enough for work to be shared out, though the shares then run in turn. */
     @Override
     public int processors() {
         return 8;
