@@ -39,3 +39,17 @@ comparison, at 29 MB a second. A restore costs the servers what an import does, 
 A backup is not throttled, and queries feel it. In `bench/measure backup` with three servers on three busy cores, a million items and 1,000 queries a
 second, p99 was 4.4 ms alone, 13.8 ms beside two threads and 27.6 ms beside eight. The aim of at most twice is **missed** there. The queries'
 client shared two cores with the backup, so some of that is not the servers'.
+
+## The default number of threads
+
+The first default was a quarter of the cores. A whole, quiet 32-core machine with 9 servers and 10 million items of 173 bytes showed that to be wrong:
+
+| Threads | Items a second, in two backups | Query p99 |
+|---|---|---|
+| none | | 2.7 ms |
+| 8 | 1,209,000 and 1,830,000 | 17.2 ms |
+| 2 | 966,000 and 1,019,000 | 3.0 ms |
+
+So a backup takes two. The aim was 2 million a second with p99 at most doubled: two threads meet the second half, and neither meets the first.
+Two threads give 500,000 a second each, which fits the command's own CPU being the limit. What limits eight was not profiled; they wrote 317 MB a
+second, synced, and were the servers' first backups. Four were not tried there. The restore, with eight threads, ran at 356,000 a second.

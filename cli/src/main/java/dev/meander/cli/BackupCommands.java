@@ -29,10 +29,14 @@ final class BackupCommands {
         @Option(
                 names = "--threads",
                 paramLabel = "N",
-                description = "Parts in progress at once. Default: a quarter of the cores, from 2 to 8.")
-        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+                description = "Parts in progress at once. Default: 2 for a backup, and up to 8 for a restore.")
+        int threads;
 
         final Tally tally = new Tally();
+
+        OnFolder(int defaultThreads) {
+            threads = defaultThreads;
+        }
 
         abstract void run(Share own) throws IOException;
 
@@ -69,6 +73,11 @@ final class BackupCommands {
 
     @Command(name = "backup", description = "Back up a live cluster into a new folder. Run it again to resume.")
     static final class Save extends OnFolder {
+        /** More threads are faster, but slow down queries: see journal/backup.md. */
+        Save() {
+            super(2);
+        }
+
         @Override
         void run(Share own) throws IOException {
             Progress progress = progress();
@@ -95,6 +104,10 @@ final class BackupCommands {
     static final class Load extends OnFolder {
         @Option(names = "--dry-run", description = "Only check the backup. Needs no cluster.")
         private boolean dryRun;
+
+        Load() {
+            super(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8));
+        }
 
         @Override
         void run(Share own) throws IOException {
