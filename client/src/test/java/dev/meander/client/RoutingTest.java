@@ -11,6 +11,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,30 @@ class RoutingTest {
             assertThat(explain.ranges()).containsExactly(left, right);
         }
         assertThat(cluster.received(MAP)).hasSize(mapRequests);
+    }
+
+    @Test
+    void aQueryEndsThoughTheMapDropsEveryServerThatCouldTimeIt() {
+        Span right = new Span(CENTRE, Key.FIRST_HOME);
+        cluster.place(new Span(Key.FIRST, CENTRE), 1, 2, 3);
+        cluster.place(right, 4);
+        AsyncClient client = cluster.client();
+        cluster.loop.await(client.search(HERE));
+        cluster.loop.runFor(1000 * MS);
+
+        cluster.place(right, 5);
+        cluster.server(5).delayNanos = 300 * MS;
+        for (int id = 1; id <= 4; id++) {
+            cluster.published.learn(Server.newBuilder()
+                    .setId(id)
+                    .setName("n" + id)
+                    .setAddress("n:" + id)
+                    .setState(Server.State.GONE)
+                    .setRevision(1)
+                    .build());
+        }
+
+        assertThat(cluster.loop.await(client.search(HERE)).explain().servers()).contains("n5");
     }
 
     @Test

@@ -33,7 +33,10 @@ public final class Stopwatch {
     private final long beganNanos;
     private final Map<RemoteClock, Long> origins = new HashMap<>(4);
 
-    /** It stays a witness if the map drops its node, as when the process at its address turns out to have a new disk. */
+    /**
+     * The first server to time a reply. It stays a witness if the map drops its node, as when the process at its address
+     * turns out to have a new disk.
+     */
     private @Nullable Peer first;
 
     /** When this process's clock read {@link #checkedNanos}, at most so much time had passed. */
@@ -77,6 +80,9 @@ public final class Stopwatch {
     public long elapsed(Peer peer, Message reply, long sentNanos) {
         if (!peer.isTimeOf(reply) || !isWitness(peer)) {
             return UNWITNESSED;
+        }
+        if (first == null) {
+            first = peer;
         }
         long elapsed = reply.getNanos() - origins.getOrDefault(peer.clock, UNKNOWN);
         if (sentNanos > checkedNanos) {
