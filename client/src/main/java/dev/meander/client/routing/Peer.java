@@ -18,6 +18,12 @@ public final class Peer {
     /** A server renews its leases about this often. */
     private static final long RENEWAL_NANOS = 500_000_000;
 
+    /**
+     * A first read there must wait for a lease, which a range that has just split cannot renew at once. So such a link
+     * is passed over, unless the others have a queue.
+     */
+    private static final int NEW_LINK_COST = 4;
+
     private static final double FADE_NANOS = 20_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
@@ -121,7 +127,10 @@ public final class Peer {
     double cost(long now) {
         double weight = FADE_NANOS / (FADE_NANOS + now - observedNanos);
         double nanos = Math.max(weight * latencyNanos, (double) silenceNanos(now));
-        return (nanos + 500_000) * (1 + detector.owed() / 8.0) * (1 + weight * load / 50);
+        return (nanos + 500_000)
+                * (1 + detector.owed() / 8.0)
+                * (1 + weight * load / 50)
+                * (now < newUntilNanos ? NEW_LINK_COST : 1);
     }
 
     /** Takes in the reading that the server's reply carries. A restart gives it a new clock. */
@@ -144,12 +153,9 @@ public final class Peer {
         return clockId != 0 && reply.getClockId() == clockId;
     }
 
-    /**
-     * Whether it may have to renew a lease before it answers: always if it is on this machine and its peers are not, and
-     * at first on a link that has only been pinged. A range that has just split cannot do that at once.
-     */
-    boolean mustRenew(long now) {
-        return (observedNanos != NEVER && clock == null) || now < newUntilNanos;
+    /** Whether it is on this machine and its peers are not. It must then renew its lease for each read. */
+    boolean isBeside() {
+        return observedNanos != NEVER && clock == null;
     }
 
     /** The age of the latest reading of its clock, or 0 if there is none. */

@@ -28,8 +28,8 @@ public final class Replicas {
     /** Best first. A replica that is no reader cannot answer if the map is right, but can correct it if not. */
     private enum Rank {
         READER,
-        /** A read there costs a round trip to its leader. */
-        RENEWING_READER,
+        /** On this machine, where each read costs a round trip to its leader anyway. */
+        READER_BESIDE,
         SLOW_READER,
         OTHER
     }
@@ -144,7 +144,7 @@ public final class Replicas {
             }
             Rank rank = !isReader(range, peer)
                     ? Rank.OTHER
-                    : slow ? Rank.SLOW_READER : peer.mustRenew(now) ? Rank.RENEWING_READER : Rank.READER;
+                    : slow ? Rank.SLOW_READER : peer.isBeside() ? Rank.READER_BESIDE : Rank.READER;
             if (rank.compareTo(bestRank) < 0) {
                 best.clear();
                 bestRank = rank;
