@@ -71,3 +71,12 @@ repeat only across ranges. Rows that are surely among the first N, by a bound fr
 The first version took rows at the pole that it should not have: the cosine there is -0.0, which made the upper bound minus infinity. The brute-force test caught it.
 
 ## Result
+
+Three six-core servers carry 180,000 operations a second with query p99 under 10 ms, where 0.2.0 was measured at 45,000 with 5 to 8 ms. The runs are in
+[performance](../docs/performance.md#three-servers-with-six-cores-each). 380,000 was missed: of 400,000 queries offered, 274,000 were answered. One or two cores cost 4 to 8% more.
+
+No sharded server was built. Its stand-in, 15 one-thread servers, cost 88 µs with p99 16 ms at 170,000, against 63 µs and 5.8 ms for three threaded ones (one run each).
+
+Two of ten runs of `check` on machines found wrong answers that are not explained yet. Seed 601 on 83623f8: a paged search lacked 8 items during
+`bad-block-twice`. An untested guess is that dropping a mover's second copy leaves a short page, which ends the paging. Seed 701 on b6e6e79: stale copies
+for nine seconds of `snapshots`, around `recover`.
