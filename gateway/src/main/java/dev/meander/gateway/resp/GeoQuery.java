@@ -65,7 +65,7 @@ final class GeoQuery {
             throw invalid("exactly one of FROMMEMBER or FROMLONLAT can be specified for GEOSEARCH");
         }
         if (radiusMeters < 0 && widthMeters < 0 && polygon == null) {
-            throw invalid("exactly one of BYRADIUS, BYBOX and BYPOLYGON can be specified for GEOSEARCH");
+            throw invalid("exactly one of BYRADIUS and BYBOX can be specified for GEOSEARCH");
         }
         if (any && count == 0) {
             throw invalid("the ANY argument requires COUNT argument");
