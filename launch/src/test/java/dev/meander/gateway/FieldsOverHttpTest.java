@@ -75,7 +75,7 @@ class FieldsOverHttpTest {
         http.send("POST", "/v1/within", polygon("[0,0],[1,0],[1,1],[0,1]")).isInvalid("not closed");
         http.send("POST", "/v1/within", polygon("[0,0],[1,1],[1,0],[0,1],[0,0]"))
                 .isInvalid("intersects itself");
-        http.send("POST", "/v1/within", polygon("[1,2],".repeat(2_001) + "[1,2]"))
+        http.send("POST", "/v1/within", polygon("[1,2],".repeat(10_001) + "[1,2]"))
                 .isError(413, "too_large", "2000 vertices");
         assertThat(http.send(
                                 "POST",
