@@ -5,7 +5,11 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import org.jspecify.annotations.Nullable;
 
-/** Hands one search each part of the ground once, however the spans that it wants overlap. */
+/**
+ * Hands one search each part of the ground once, however the spans that it wants overlap. A range can gain its lease
+ * while the search runs. Once any of its keys has been passed over it is left out: a nearest search may by then have
+ * taken rows that are farther than its own.
+ */
 final class Survey {
     private final Ground ground;
     /** Parts handed out, and keys known to be in no part. */
@@ -27,7 +31,7 @@ final class Survey {
                 known.add(wanted);
                 return null;
             }
-            boolean fresh = !known.contains(part.span().start());
+            boolean fresh = !known.overlaps(part.span());
             known.add(new Span(Key.min(from, part.span().start()), part.span().end()));
             if (fresh) {
                 return part;

@@ -66,6 +66,45 @@ class SearcherTest {
         }
     }
 
+    /** As when the loop takes in a lease while a query thread searches. */
+    @Test
+    void groundThatAppearsDuringANearestSearchIsReadWholeOrNotAnswered() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            World world = new World(seed);
+            world.churn(world.random.nextInt(1, 4000), 0.1);
+            for (int query = 0; query < 40; query++) {
+                if (query % 8 == 0) {
+                    world.ranges.split(world.someKey());
+                }
+                Circle circle = circle(world);
+                Span late = world.ranges
+                        .ground(ALL)
+                        .ceiling(world.someItem().key(), Key.END)
+                        .span();
+                SpanSet early = new SpanSet(ALL);
+                early.remove(late);
+                int[] callsLeft = {world.random.nextInt(1, 12)};
+                Ground ground = (key, limit) -> world.ranges
+                        .ground(callsLeft[0]-- > 0 ? early.spans() : ALL)
+                        .ceiling(key, limit);
+                QueryRequest request = QueryRequest.newBuilder()
+                        .setLimit(world.random.nextInt(1, 200))
+                        .build();
+                QueryReply.Builder reply = QueryReply.newBuilder();
+                searcher.search(request, circle, ground, reply);
+                List<Item> found = items(reply);
+
+                QueryReply.Builder calm = QueryReply.newBuilder();
+                searcher.search(
+                        request,
+                        circle,
+                        world.ranges.ground(answered(reply, new SpanSet(ALL)).spans()),
+                        calm);
+                assertEquals(new HashSet<>(items(calm)), new HashSet<>(found), "seed " + seed);
+            }
+        }
+    }
+
     @Test
     void everySearchEqualsBruteForce() {
         for (int seed = 0; seed < SEEDS; seed++) {
