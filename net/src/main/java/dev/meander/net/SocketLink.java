@@ -127,6 +127,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
+    public String remoteAddress() {
+        return RemoteAddress.of(requireNonNull(channel));
+    }
+
+    @Override
     public void widen() {
         Sockets.widen(requireNonNull(channel));
     }

@@ -28,6 +28,11 @@ public interface Link {
 
     Access access();
 
+    /** Where the other end is, for a log. */
+    default String remoteAddress() {
+        return "unknown";
+    }
+
     /** The other end's clock, as the requests on this link have shown it. */
     RemoteClock remoteClock();
 

@@ -87,6 +87,11 @@ public final class Wire {
         return Failure.newBuilder().setCode(code).setMessage(message).build();
     }
 
+    /** {@code cause} is a constant, by which metrics count it. */
+    public static Failure failure(Failure.Code code, String cause, String message) {
+        return failure(code, message).toBuilder().setCause(cause).build();
+    }
+
     public static Message.Builder failed(Failure.Code code, String message) {
         return Message.newBuilder().setFailure(failure(code, message));
     }

@@ -7,6 +7,7 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -49,6 +50,10 @@ public final class Node {
         default SetAside setAside() {
             return SetAside.NONE;
         }
+
+        default CallMonitor callMonitor() {
+            return CallMonitor.NONE;
+        }
     }
 
     private final NodeConfig config;
@@ -88,7 +93,7 @@ public final class Node {
                 new VersionClock(loop),
                 new Counters());
         shared.calls().setCluster(saved.node().getCluster());
-        this.reception = new Reception(shared);
+        this.reception = new Reception(shared, owner.callMonitor());
         Owner stopping = stopFirst(owner);
         this.services = shared;
         this.replicas =
@@ -138,6 +143,7 @@ public final class Node {
         return host;
     }
 
+    /** For any thread. */
     public Map<String, Long> counters() {
         return services.counters().snapshot();
     }

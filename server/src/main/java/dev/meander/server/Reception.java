@@ -4,6 +4,7 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
+import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
 final class Reception {
     private final Services services;
+    private final CallMonitor monitor;
     private final int clockId;
     private volatile long cluster;
     private volatile boolean closed;
@@ -21,7 +23,8 @@ final class Reception {
     /** This machine, once a peer on another has been heard; until then 0, as a pause would stop the whole cluster. */
     private volatile int sharedMachine;
 
-    Reception(Services services) {
+    Reception(Services services, CallMonitor monitor) {
+        this.monitor = monitor;
         this.services = services;
         this.clockId = services.loop().random().nextInt() | 1;
     }
@@ -34,7 +37,13 @@ final class Reception {
         }
         long own = cluster;
         Arrival arrival = Arrival.of(link, request, services.loop().nanos(), sharedMachine, clockId);
-        Caller caller = new Caller(link, request.getCall(), own, services.clock(), arrival);
+        Caller caller = new Caller(
+                link,
+                request.getCall(),
+                own,
+                services.clock(),
+                arrival,
+                reply -> monitor.answered(link, request, reply, arrival.nanos()));
         Message.Builder refusal = refusal(link, request, own);
         if (refusal != null) {
             caller.accept(refusal);

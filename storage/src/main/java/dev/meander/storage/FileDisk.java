@@ -113,6 +113,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    public void setSyncMonitor(SyncMonitor monitor) {
+        log.setMonitor(monitor);
+    }
+
     @Override
     public Recovered recover() {
         Recovered once = Objects.requireNonNull(recovered, "recover() was called before");

@@ -27,6 +27,7 @@ final class Log {
     private final BlockingQueue<Entry> queue = new LinkedBlockingQueue<>();
     private final Thread thread;
     private volatile long end;
+    private volatile SyncMonitor monitor = SyncMonitor.NONE;
 
     Log(Segments segments, long end, Space space, Reporter reporter) {
         this.segments = segments;
@@ -39,6 +40,10 @@ final class Log {
 
     void start() {
         thread.start();
+    }
+
+    void setMonitor(SyncMonitor monitor) {
+        this.monitor = monitor;
     }
 
     /** The position after the last synced group. */
@@ -91,6 +96,8 @@ final class Log {
     private void commit(List<Entry> group, int bytes) throws IOException {
         space.retryWhileFull(() -> segments.extendTo(writer.endOfGroup(bytes)));
         List<Runnable> callbacks = new ArrayList<>(group.size());
+        SyncMonitor told = monitor;
+        told.syncBegan();
         writer.begin(bytes);
         for (Entry entry : group) {
             if (entry instanceof Batch batch) {
@@ -103,6 +110,7 @@ final class Log {
         }
         writer.end();
         segments.sync();
+        told.syncEnded();
         end = writer.position();
         reporter.deliver(callbacks);
     }

@@ -6,8 +6,8 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.function.Consumer;
 
-/** Whoever waits for the reply to one request. */
-public record Caller(Link link, long call, long cluster, VersionClock clock, Arrival arrival)
+/** Whoever waits for the reply to one request. {@code onSent} is given that reply. */
+public record Caller(Link link, long call, long cluster, VersionClock clock, Arrival arrival, Consumer<Message> onSent)
         implements Consumer<Message.Builder> {
     @SuppressWarnings("ReferenceEquality") // the very same connection
     public boolean is(Link otherLink, long otherCall) {
@@ -21,6 +21,7 @@ public record Caller(Link link, long call, long cluster, VersionClock clock, Arr
                 reply.setCall(call).setCluster(cluster).setClock(clock.now()).build();
         if (message.getSerializedSize() <= Link.MAX_MESSAGE_BYTES) {
             link.send(message);
+            onSent.accept(message);
         } else {
             // A query's notes have no bound. Sending them would close the link, and fail every other call on it.
             accept(Wire.failed(Failure.Code.TOO_LARGE, "the reply would be over 16 MiB; ask for a smaller area"));

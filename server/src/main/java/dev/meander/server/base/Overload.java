@@ -12,6 +12,7 @@ public final class Overload {
     /** Counts one refusal. */
     public static Failure refuse(Counters counters, Event rule, String why) {
         counters.count(rule);
-        return Wire.failure(Failure.Code.OVERLOADED, why + " (" + rule.name().toLowerCase(Locale.ROOT) + ")");
+        String cause = rule.name().toLowerCase(Locale.ROOT);
+        return Wire.failure(Failure.Code.OVERLOADED, cause, why + " (" + cause + ")");
     }
 }

@@ -52,7 +52,7 @@ final class GroundTarget {
     private Key key;
 
     /** Why the range last said that it was unavailable, until it has a leader again. */
-    private @Nullable String cause;
+    private @Nullable Failure cause;
 
     /** When the last request that succeeded was sent. */
     private long heardNanos = LONG_AGO;
@@ -91,9 +91,9 @@ final class GroundTarget {
         // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
         return nowNanos - answeredNanos < services.map().failover().electionNanos()
                 ? behind
-                : Wire.failure(
-                        Failure.Code.UNAVAILABLE,
-                        cause != null ? cause : "range " + id() + " has stopped taking writes");
+                : cause != null
+                        ? cause
+                        : Wire.failure(Failure.Code.UNAVAILABLE, "range " + id() + " has stopped taking writes");
     }
 
     void add(Step step) {
@@ -325,7 +325,7 @@ final class GroundTarget {
         }
         if (failure.getCode() == Failure.Code.UNAVAILABLE) {
             heardNanos = LONG_AGO;
-            cause = failure.getMessage();
+            cause = failure.toBuilder().clearHints().build();
         }
         if (hint.getTerm() == term && asked == leader.node() && !leader.isResting()) {
             long next = failure.getCode() == Failure.Code.OVERLOADED ? asked : leader.nextVoter(hint);

@@ -46,7 +46,9 @@ final class Probe {
         }
         return overdue
                 ? Wire.failure(
-                        Failure.Code.UNAVAILABLE, "range " + hint.getRange().getId() + " has no majority")
+                        Failure.Code.UNAVAILABLE,
+                        "no_majority",
+                        "range " + hint.getRange().getId() + " has no majority")
                 : null;
     }
 }

@@ -104,22 +104,22 @@ public final class Leadership {
     /** Why no write should be proposed now, or null. */
     public @Nullable Failure obstacle() {
         if (!replica.replicated()) {
-            return refusal(Failure.Code.UNAVAILABLE, "has too few replicas to take writes");
+            return refusal(Failure.Code.UNAVAILABLE, "too_few_replicas", "has too few replicas to take writes");
         }
         if (!store.hasRoom() || !majorityHasRoom()) {
-            return refusal(Failure.Code.UNAVAILABLE, "takes no writes while its disks are full");
+            return refusal(Failure.Code.UNAVAILABLE, "disk_full", "takes no writes while its disks are full");
         }
         if (raft.transferring() || !raft.hasQuorum() || freeze.isOn() || replica.isQuarantined()) {
             return replica.notLeader();
         }
         if (unappliedBytes > MAX_UNAPPLIED_BYTES) {
-            return refusal(Failure.Code.OVERLOADED, "has too many writes in progress");
+            return refusal(Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress");
         }
         return null;
     }
 
-    private Failure refusal(Failure.Code code, String reason) {
-        return Wire.failure(code, "range " + replica.id() + " " + reason);
+    private Failure refusal(Failure.Code code, String cause, String reason) {
+        return Wire.failure(code, cause, "range " + replica.id() + " " + reason);
     }
 
     /** If a merge is about to end, keeps the task until then and returns true. */

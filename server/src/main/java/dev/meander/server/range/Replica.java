@@ -227,11 +227,13 @@ public final class Replica implements Member {
         if (isHeld() && leadership().isPresent()) {
             return Wire.failure(
                     Failure.Code.UNAVAILABLE,
+                    "in_recovery",
                     "range " + id() + " is out of service until `meander recover` has finished");
         }
         boolean lost = role.lacksMajority(services.loop().nanos());
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
+                .setCause(lost ? "no_majority" : "")
                 .setMessage("range " + id()
                         + (lost
                                 ? " has no majority"

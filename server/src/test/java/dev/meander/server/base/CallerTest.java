@@ -20,16 +20,17 @@ class CallerTest {
     @Test
     void aReplyThatNoFrameCanHoldFailsOnlyItsOwnCall() {
         List<Message> sent = new ArrayList<>();
+        List<Message> monitored = new ArrayList<>();
         Link link = fake(Link.class, arguments -> sent.add((Message) arguments[0]));
         VersionClock clock = new VersionClock(fake(Loop.class, _ -> 0L));
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(link, 7, 1, clock, new Arrival(0, 0, null, 0))
+        new Caller(link, 7, 1, clock, new Arrival(0, 0, null, 0), monitored::add)
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 
-        assertThat(sent).hasSize(1);
+        assertThat(sent).hasSize(1).isEqualTo(monitored);
         assertThat(sent.getFirst().getCall()).isEqualTo(7);
         assertThat(sent.getFirst().getFailure().getCode()).isEqualTo(Failure.Code.TOO_LARGE);
     }

@@ -1,0 +1,12 @@
+package dev.meander.server.base;
+
+import dev.meander.protocol.Link;
+import dev.meander.wire.Message;
+
+/** Hears of each reply to a {@link Caller}, on the thread that sends it. It must be quick, and changes nothing. */
+public interface CallMonitor {
+    CallMonitor NONE = (_, _, _, _) -> {};
+
+    /** @param arrivedNanos when the request was read, by the loop's clock */
+    void answered(Link link, Message request, Message reply, long arrivedNanos);
+}
