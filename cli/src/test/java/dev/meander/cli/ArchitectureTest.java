@@ -69,6 +69,21 @@ class ArchitectureTest {
         slices().matching("dev.meander.server.(*)..").should().beFreeOfCycles().check(CODE);
     }
 
+    @Test
+    void theClientsInternalsHaveNoCycleAndNoOtherModuleUsesThem() {
+        slices().matching("dev.meander.client.internal.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CODE);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.meander.client..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.meander.client.internal..")
+                .check(CODE);
+    }
+
     /** A class counts together with those nested in it. */
     @Test
     void noMoreThanAHandfulOfTheServersClassesDependOnEachOther() {

@@ -1,5 +1,8 @@
 package dev.meander.client;
 
+import dev.meander.client.internal.read.Found;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Row;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -13,25 +16,13 @@ import org.jspecify.annotations.Nullable;
  * between threads. Decoding and sorting happen on the thread that reads it, not on the client's loop.
  */
 public final class Answer {
-    private final Search search;
-    private final Trace.Snapshot trace;
-    private final List<Chunk> chunks;
-    private final List<Row> rows;
+    private final Found found;
     private final int size;
-
-    /** By the cluster's clock. */
-    private final long readMillis;
-
     private volatile @Nullable List<Row> order;
 
-    /** Holds the items of both lists; {@code rows} only if the search is sorted. */
-    Answer(Search search, long readMillis, Trace.Snapshot trace, List<Chunk> chunks, List<Row> rows) {
-        this.search = search;
-        this.readMillis = readMillis;
-        this.trace = trace;
-        this.chunks = chunks;
-        this.rows = rows;
-        this.size = rows.size() + Chunk.count(chunks);
+    Answer(Found found) {
+        this.found = found;
+        this.size = found.rows().size() + Chunk.count(found.chunks());
     }
 
     public int size() {
@@ -40,7 +31,8 @@ public final class Answer {
 
     /** Reads the items without making an object for each. */
     public Cursor cursor() {
-        return new Cursor(chunks, search.sorted ? order() : null, search.centre, readMillis);
+        return new Cursor(
+                found.chunks(), found.search().sorted ? order() : null, found.search().centre, found.readMillis());
     }
 
     /** Decodes every item. */
@@ -55,26 +47,27 @@ public final class Answer {
 
     /** For {@link Search#after}. Present if the search had a limit and reached it, though the next page may be empty. */
     public Optional<String> next() {
-        if (search.limit == 0 || size < search.limit) {
+        if (found.search().limit == 0 || size < found.search().limit) {
             return Optional.empty();
         }
-        byte[] last = Collections.max(rows, Row.CUTTING).bookmark().toWire().toByteArray();
+        byte[] last =
+                Collections.max(found.rows(), Row.CUTTING).bookmark().toWire().toByteArray();
         return Optional.of(Base64.getUrlEncoder().withoutPadding().encodeToString(last));
     }
 
     /** How many servers the search has contacted, hedges and retries included. */
     public int serversContacted() {
-        return trace.servers().size();
+        return found.trace().servers().size();
     }
 
     /** How the search has run, up to this page. Any answer can say; it costs nothing until asked. */
     public Explain explain() {
-        return trace.explain(search.area);
+        return found.trace().explain(found.search().area);
     }
 
     @Override
     public String toString() {
-        return size + " items: " + search;
+        return size + " items: " + found.search();
     }
 
     private <T> List<T> decode(Function<Cursor, T> decoder) {
@@ -89,9 +82,9 @@ public final class Answer {
         List<Row> sorted = order;
         if (sorted == null) {
             sorted = new ArrayList<>(size);
-            sorted.addAll(rows);
-            for (Chunk chunk : chunks) {
-                Row.addAll(chunk, search.centre, sorted);
+            sorted.addAll(found.rows());
+            for (Chunk chunk : found.chunks()) {
+                Row.addAll(chunk, found.search().centre, sorted);
             }
             sorted = Row.listed(sorted);
             order = sorted;

@@ -1,5 +1,23 @@
 package dev.meander.client;
 
+import com.google.common.collect.Lists;
+import dev.meander.client.internal.ClientLoop;
+import dev.meander.client.internal.ClientLoops;
+import dev.meander.client.internal.LayerDrop;
+import dev.meander.client.internal.SplitBatch;
+import dev.meander.client.internal.call.AwaitMap;
+import dev.meander.client.internal.call.Checks;
+import dev.meander.client.internal.call.ControlCall;
+import dev.meander.client.internal.call.PageQueue;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.read.Export;
+import dev.meander.client.internal.read.Get;
+import dev.meander.client.internal.read.LayerCount;
+import dev.meander.client.internal.read.Searches;
+import dev.meander.client.internal.write.Layout;
+import dev.meander.client.internal.write.SingleWrite;
+import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
@@ -30,8 +48,6 @@ import java.util.function.Supplier;
  * one of the client's threads, so what depends on them must not block either. Writes of one item apply in the order of the calls.
  */
 public final class AsyncClient implements AutoCloseable {
-    static final String CLOSED = "the client is closed";
-
     private final ClientOptions options;
     private final ClientLoops loops;
 
@@ -77,8 +93,8 @@ public final class AsyncClient implements AutoCloseable {
     /** Fails unless the write was saved. */
     public CompletableFuture<Outcome> write(Write write) {
         CompletableFuture<Outcome> future = new CompletableFuture<>();
-        loops.number(loops.writerOf(write.name))
-                .submit(List.of(write), new SingleWrite(future), future::completeExceptionally);
+        loops.number(loops.writerOf(write.spec.name))
+                .submit(List.of(write.spec), new SingleWrite(future), future::completeExceptionally);
         return future;
     }
 
@@ -94,7 +110,7 @@ public final class AsyncClient implements AutoCloseable {
             return CompletableFuture.failedFuture(new MeanderException(
                     ErrorCode.TOO_LARGE, "a batch can hold at most " + options.maxWrites() + " writes"));
         }
-        return SplitBatch.submit(writes, loops);
+        return SplitBatch.submit(specs(writes), loops);
     }
 
     public CompletableFuture<Optional<Item>> get(String layer, String id) {
@@ -115,16 +131,16 @@ public final class AsyncClient implements AutoCloseable {
 
     /** The whole answer. */
     public CompletableFuture<Answer> search(Search search) {
-        return call((scope, done) -> Searches.whole(scope, search, done));
+        return call((scope, done) -> Searches.whole(scope, search.spec, found -> done.accept(new Answer(found))));
     }
 
     /** A sorted search comes as one page. The last page's {@link Answer#explain} covers the whole search. */
     public Pages<Answer> stream(Search search) {
-        return pages((scope, pages) -> Searches.stream(scope, search, pages));
+        return pages((scope, pages) -> Searches.stream(scope, search.spec, pages, Answer::new));
     }
 
     public CompletableFuture<Long> count(Search search) {
-        return call((scope, done) -> Searches.count(scope, search, done::accept));
+        return call((scope, done) -> Searches.count(scope, search.spec, done::accept));
     }
 
     /** How many items a layer has. It asks each home for a number, and reads no items. */
@@ -156,7 +172,8 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) -> new LayerDrop(scope, layer, this::batch, done::accept).start());
+            return call((scope, done) ->
+                    new LayerDrop(scope, layer, deletes -> SplitBatch.submit(deletes, loops), done::accept).start());
         });
     }
 
@@ -233,7 +250,7 @@ public final class AsyncClient implements AutoCloseable {
      * @param bytes the size of all their names and values, or 0 if not known
      */
     public CompletableFuture<Boolean> layOut(List<Write> sample, long items, long bytes) {
-        return checked(() -> layOut(Layout.request(sample, items, bytes)));
+        return checked(() -> layOut(Layout.request(specs(sample), items, bytes)));
     }
 
     public CompletableFuture<Boolean> isLaidOut() {
@@ -251,8 +268,8 @@ public final class AsyncClient implements AutoCloseable {
         loops.close();
     }
 
-    static MeanderException closedError() {
-        return new MeanderException(ErrorCode.UNAVAILABLE, CLOSED);
+    private static List<WriteSpec> specs(List<Write> writes) {
+        return Lists.transform(writes, write -> write.spec);
     }
 
     private CompletableFuture<DrainReply> drain(DrainRequest.Builder request) {

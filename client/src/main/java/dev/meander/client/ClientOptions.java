@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import dev.meander.client.internal.call.Checks;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -2,6 +2,8 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Circle;
 import dev.meander.protocol.Attributes;
 import java.time.Duration;
@@ -124,7 +126,7 @@ public final class Cursor {
 
     /** As in {@link Item}. */
     public @Nullable Duration timeLeft() {
-        return Item.timeLeft(chunk().bytes, chunk().attributesAt(row), chunk().attributesAt(row + 1), readMillis);
+        return Attributes.timeLeft(chunk().bytes, chunk().attributesAt(row), chunk().attributesAt(row + 1), readMillis);
     }
 
     public Item item() {

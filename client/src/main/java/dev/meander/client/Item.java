@@ -2,7 +2,6 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.meander.protocol.Attributes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -34,12 +33,6 @@ public record Item(
 
     public Item(String layer, String id, double lat, double lon, byte[] value, long version) {
         this(layer, id, lat, lon, value, version, Map.of(), null);
-    }
-
-    /** For an item with these attributes, read at this time by the cluster's clock. */
-    static @Nullable Duration timeLeft(byte[] attributes, int from, int to, long nowMillis) {
-        long deadline = Attributes.deadline(attributes, from, to);
-        return deadline == 0 ? null : Duration.ofMillis(Math.max(1, deadline - nowMillis));
     }
 
     /** The value, read as UTF-8. */

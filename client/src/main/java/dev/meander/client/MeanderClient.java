@@ -1,5 +1,8 @@
 package dev.meander.client;
 
+import dev.meander.client.internal.ClientLoop;
+import dev.meander.client.internal.ClientLoops;
+import dev.meander.client.internal.call.Usage;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
 import dev.meander.protocol.ClusterMap;
@@ -87,7 +90,7 @@ public final class MeanderClient implements AutoCloseable {
         long bytes = 0;
         for (Write write : writes) {
             slice.add(write);
-            bytes += write.bytes();
+            bytes += write.spec.bytes();
             if (slice.size() == sliceWrites || bytes >= SLICE_BYTES) {
                 inFlight.add(send(slice));
                 slice = new ArrayList<>();

@@ -3,67 +3,33 @@ package dev.meander.client;
 import static dev.meander.protocol.RequestLimits.MAX_LAYERS;
 
 import com.google.protobuf.ByteString;
+import dev.meander.client.internal.call.Checks;
+import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
-import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
-import dev.meander.geo.Vicinity;
-import dev.meander.protocol.Areas;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
-import dev.meander.wire.QueryRequest;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What to look for. Immutable. Every method throws {@link MeanderException} on bad input. */
 public final class Search {
-    /** Which items of the area count. */
-    record Criteria(
-            List<String> layers, Filter where, @Nullable Bookmark after) {
-        static final Criteria NONE = new Criteria(List.of(), Filter.ALL, null);
-    }
+    final SearchSpec spec;
 
-    final Area area;
-
-    /** Distances are measured from this circle's centre. It holds all of the area. */
-    final Circle centre;
-
-    final Criteria criteria;
-
-    /** 0 for everything. */
-    final int limit;
-
-    final boolean sorted;
-    final boolean values;
-    final boolean attributes;
-
-    private Search(
-            Area area,
-            Circle centre,
-            Criteria criteria,
-            int limit,
-            boolean sorted,
-            boolean values,
-            boolean attributes) {
-        this.area = area;
-        this.centre = centre;
-        this.criteria = criteria;
-        this.limit = limit;
-        this.sorted = sorted;
-        this.values = values;
-        this.attributes = attributes;
+    private Search(SearchSpec spec) {
+        this.spec = spec;
     }
 
     /** Everything within the radius, rim included. */
     public static Search circle(double lat, double lon, double radiusMeters) {
         Circle circle = Checks.valid(() -> new Circle(lat, lon, radiusMeters));
-        return new Search(circle, circle, Criteria.NONE, 0, false, true, true);
+        return new Search(SearchSpec.everything(circle, circle));
     }
 
     /** Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle. */
@@ -94,12 +60,12 @@ public final class Search {
 
     /** Measures distances from here, which need not be in the box or polygon. A circle moves. */
     public Search from(double lat, double lon) {
-        return around(Checks.valid(() -> new Circle(lat, lon, centre.radiusMeters())));
+        return new Search(spec.around(Checks.valid(() -> new Circle(lat, lon, spec.centre.radiusMeters()))));
     }
 
     /** Only what is within this distance, in place of any radius given before. */
     public Search within(double radiusMeters) {
-        return around(Checks.valid(() -> centre.withRadius(radiusMeters)));
+        return new Search(spec.around(Checks.valid(() -> spec.centre.withRadius(radiusMeters))));
     }
 
     /** Only these layers; none means all. */
@@ -113,19 +79,19 @@ public final class Search {
             throw new MeanderException(ErrorCode.TOO_LARGE, "a search can name at most " + MAX_LAYERS + " layers");
         }
         distinct.forEach(Checks::layer);
-        return with(new Criteria(distinct, criteria.where, criteria.after));
+        return new Search(spec.layers(distinct));
     }
 
     /**
      * Only items that meet this condition too, such as {@code battery>30}: a field, one of {@code = != < <= > >=}, and a number, {@code true}, {@code false} or else a text. An item without the field does not match.
      */
     public Search where(String condition) {
-        return where(Checks.valid(() -> criteria.where.and(condition)));
+        return where(Checks.valid(() -> spec.criteria.where().and(condition)));
     }
 
     /** Likewise, with a number, boolean or string that is taken as it is. Use this for values from users. */
     public Search where(String field, String operator, Object value) {
-        return where(Checks.valid(() -> criteria.where.and(field, operator, value)));
+        return where(Checks.valid(() -> spec.criteria.where().and(field, operator, value)));
     }
 
     /** Only the nearest {@code limit} that match, sorted. */
@@ -133,18 +99,16 @@ public final class Search {
         if (limit < 1) {
             throw Checks.invalid("limit must be at least 1, not " + limit);
         }
-        return new Search(area, centre, criteria, limit, true, values, attributes);
+        return new Search(spec.nearest(limit));
     }
 
     /** The page after the one whose {@link Answer#next} this is. The search needs a limit, and the same centre. */
     public Search after(String cursor) {
-        if (limit == 0) {
+        if (spec.limit == 0) {
             throw Checks.invalid("a cursor needs a limit");
         }
         try {
-            return with(new Criteria(
-                    criteria.layers,
-                    criteria.where,
+            return new Search(spec.after(
                     Bookmark.of(ByteString.copyFrom(Base64.getUrlDecoder().decode(cursor)))));
         } catch (IllegalArgumentException e) {
             throw Checks.invalid("the cursor is not one that an answer gave as its next");
@@ -153,85 +117,34 @@ public final class Search {
 
     /** Nearest first; ties by layer, then id, both in the order of their UTF-8 bytes. */
     public Search sorted() {
-        return new Search(area, centre, criteria, limit, true, values, attributes);
+        return new Search(spec.sorted());
     }
 
     /** Every value in the answer is empty. */
     public Search withoutValues() {
-        return new Search(area, centre, criteria, limit, sorted, false, attributes);
+        return new Search(spec.withoutValues());
     }
 
     /** Items come without their fields and time left. Conditions still apply. */
     public Search withoutFields() {
-        return new Search(area, centre, criteria, limit, sorted, values, false);
+        return new Search(spec.withoutFields());
     }
 
     Search withAnyAttribute() {
         return where(Filter.ANY_ATTRIBUTE);
     }
 
-    /** Only names and positions. */
-    Search bare() {
-        return withoutValues().withoutFields();
-    }
-
-    /** The area, with a circle that can shrink. */
-    Vicinity vicinity() {
-        return area instanceof Vicinity near ? near : new ClippedCircle(centre, area);
-    }
-
-    /** All that matches within this distance. */
-    Search everythingWithin(double radiusMeters) {
-        Vicinity near = vicinity().withRadius(radiusMeters);
-        return new Search(near, near.circle(), criteria, 0, sorted, values, attributes);
-    }
-
-    boolean wants(String layer) {
-        return criteria.layers.isEmpty() || criteria.layers.contains(layer);
-    }
-
-    /** The request for this part of the area, but for the limit. */
-    QueryRequest.Builder request(Area part) {
-        QueryRequest.Builder request = QueryRequest.newBuilder()
-                .addAllLayers(criteria.layers)
-                .setWhere(criteria.where.toWire())
-                .setWithoutValues(!values)
-                .setWithoutAttributes(!attributes);
-        return Areas.write(part, criteria.after == null ? request : request.setAfter(criteria.after.toWire()));
-    }
-
     @Override
     public String toString() {
-        return (limit > 0 ? "nearest " + limit + " in " : "")
-                + area
-                + (criteria.layers.isEmpty() ? "" : " of " + criteria.layers)
-                + (criteria.where.isEmpty() ? "" : " where " + criteria.where);
+        return spec.toString();
     }
 
     private static Search shape(Area shape, Position middle) {
         return new Search(
-                shape,
-                new Circle(middle.lat(), middle.lon(), Geo.MAX_DISTANCE_METERS),
-                Criteria.NONE,
-                0,
-                false,
-                true,
-                true);
-    }
-
-    private Search around(Circle circle) {
-        Area shape = area instanceof ClippedCircle clipped ? clipped.shape() : area;
-        Area moved = area instanceof Circle
-                ? circle
-                : circle.radiusMeters() >= Geo.MAX_DISTANCE_METERS ? shape : new ClippedCircle(circle, shape);
-        return new Search(moved, circle, criteria, limit, sorted, values, attributes);
+                SearchSpec.everything(shape, new Circle(middle.lat(), middle.lon(), Geo.MAX_DISTANCE_METERS)));
     }
 
     private Search where(Filter where) {
-        return with(new Criteria(criteria.layers, where, criteria.after));
-    }
-
-    private Search with(Criteria other) {
-        return new Search(area, centre, other, limit, sorted, values, attributes);
+        return new Search(spec.where(where));
     }
 }

@@ -2,6 +2,10 @@ package dev.meander.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.client.internal.call.Checks;
+import dev.meander.client.internal.write.WriteSpec;
+import dev.meander.client.internal.write.WriteSpec.Condition;
+import dev.meander.client.internal.write.WriteSpec.Extras;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
@@ -14,46 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One change of one item. Immutable. Every method throws {@link MeanderException} on bad input. */
 public final class Write {
-    private static final byte[] NO_VALUE = {};
+    final WriteSpec spec;
 
-    enum Condition {
-        NONE,
-        ABSENT,
-        PRESENT,
-        VERSION
-    }
-
-    /** What few writes have, kept apart so that the millions of an import stay small. */
-    record Extras(ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis, boolean background) {
-        static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, false);
-    }
-
-    final ItemName name;
-    final boolean delete;
-    final double lat;
-    final double lon;
-    final byte[] value;
-    final Condition condition;
-    final long version;
-    final Extras extras;
-
-    private Write(
-            ItemName name,
-            boolean delete,
-            double lat,
-            double lon,
-            byte[] value,
-            Condition condition,
-            long version,
-            Extras extras) {
-        this.name = name;
-        this.delete = delete;
-        this.lat = lat;
-        this.lon = lon;
-        this.value = value;
-        this.condition = condition;
-        this.version = version;
-        this.extras = extras;
+    private Write(WriteSpec spec) {
+        this.spec = spec;
     }
 
     /** Inserts an item, or replaces all of it. The value is not copied: leave it unchanged until the write has an outcome. */
@@ -61,7 +29,7 @@ public final class Write {
         ItemName name = Checks.name(layer, id);
         Checks.position(lat, lon);
         Checks.size("value", value.length, ItemName.MAX_VALUE_BYTES);
-        return new Write(name, false, lat, lon, value, Condition.NONE, 0, Extras.NONE);
+        return new Write(new WriteSpec(name, false, lat, lon, value, Condition.NONE, 0, Extras.NONE));
     }
 
     /**
@@ -70,37 +38,48 @@ public final class Write {
     public static Write patch(String layer, String id) {
         Patch nothing =
                 Patch.newBuilder().setKeepPosition(true).setKeepValue(true).build();
-        return new Write(
+        return new Write(new WriteSpec(
                 Checks.name(layer, id),
                 false,
                 0,
                 0,
-                NO_VALUE,
+                WriteSpec.NO_VALUE,
                 Condition.NONE,
                 0,
-                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0, false));
+                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0, false)));
     }
 
     public static Write delete(String layer, String id) {
-        return delete(Checks.name(layer, id), Extras.NONE);
-    }
-
-    static Write delete(ItemName name, Extras extras) {
-        return new Write(name, true, 0, 0, NO_VALUE, Condition.NONE, 0, extras);
+        return new Write(WriteSpec.delete(Checks.name(layer, id), Extras.NONE));
     }
 
     public Write at(double lat, double lon) {
         checkNotDelete("position");
         Checks.position(lat, lon);
-        return new Write(
-                name, false, lat, lon, value, condition, version, patched(patch -> patch.setKeepPosition(false)));
+        return new Write(new WriteSpec(
+                spec.name,
+                false,
+                lat,
+                lon,
+                spec.value,
+                spec.condition,
+                spec.version,
+                patched(patch -> patch.setKeepPosition(false))));
     }
 
     /** Not copied, as in {@link #put}. */
     public Write value(byte[] value) {
         checkNotDelete("value");
         Checks.size("value", value.length, ItemName.MAX_VALUE_BYTES);
-        return new Write(name, false, lat, lon, value, condition, version, patched(patch -> patch.setKeepValue(false)));
+        return new Write(new WriteSpec(
+                spec.name,
+                false,
+                spec.lat,
+                spec.lon,
+                value,
+                spec.condition,
+                spec.version,
+                patched(patch -> patch.setKeepValue(false))));
     }
 
     /**
@@ -108,9 +87,13 @@ public final class Write {
      */
     public Write fields(Map<String, ? extends @Nullable Object> fields) {
         checkNotDelete("fields");
-        byte[] attributes = Checks.valid(() -> Attributes.of(fields, extras.patch != null));
+        byte[] attributes = Checks.valid(() -> Attributes.of(fields, spec.extras.patch() != null));
         return with(new Extras(
-                UnsafeByteOperations.unsafeWrap(attributes), extras.patch, extras.where, extras.ttlMillis, false));
+                UnsafeByteOperations.unsafeWrap(attributes),
+                spec.extras.patch(),
+                spec.extras.where(),
+                spec.extras.ttlMillis(),
+                false));
     }
 
     /** The item is deleted this long after the write. Without it, a put leaves the item for good, and a patch keeps its time. */
@@ -120,9 +103,9 @@ public final class Write {
             throw Checks.invalid(RequestLimits.TTL_RULE);
         }
         return with(new Extras(
-                extras.attributes,
-                extras.patch,
-                extras.where,
+                spec.extras.attributes(),
+                spec.extras.patch(),
+                spec.extras.where(),
                 ttl.plusNanos(999_999).toMillis(),
                 false));
     }
@@ -137,7 +120,7 @@ public final class Write {
 
     /** Makes a patch that has a position insert the item if there is none. */
     public Write orInsert() {
-        if (extras.patch == null || extras.patch.getKeepPosition()) {
+        if (spec.extras.patch() == null || spec.extras.patch().getKeepPosition()) {
             throw Checks.invalid("only a patch with a position can insert its item");
         }
         return with(patched(patch -> patch.setOrInsert(true)));
@@ -145,12 +128,14 @@ public final class Write {
 
     /** Fails with {@code CONFLICT} if the item exists. This and the next two replace one another. */
     public Write ifAbsent() {
-        return new Write(name, delete, lat, lon, value, Condition.ABSENT, 0, extras);
+        return new Write(new WriteSpec(
+                spec.name, spec.delete, spec.lat, spec.lon, spec.value, Condition.ABSENT, 0, spec.extras));
     }
 
     /** Fails with {@code CONFLICT} unless the item exists. */
     public Write ifPresent() {
-        return new Write(name, delete, lat, lon, value, Condition.PRESENT, 0, extras);
+        return new Write(new WriteSpec(
+                spec.name, spec.delete, spec.lat, spec.lon, spec.value, Condition.PRESENT, 0, spec.extras));
     }
 
     /** Fails with {@code CONFLICT} unless the item exists at exactly this version. */
@@ -158,64 +143,54 @@ public final class Write {
         if (version <= 0) {
             throw Checks.invalid("a version is a positive number, not " + version);
         }
-        return new Write(name, delete, lat, lon, value, Condition.VERSION, version, extras);
+        return new Write(new WriteSpec(
+                spec.name, spec.delete, spec.lat, spec.lon, spec.value, Condition.VERSION, version, spec.extras));
     }
 
     /** Fails with {@code CONFLICT} unless the item exists and meets this too; see {@link Search#where(String)}. */
     public Write where(String condition) {
-        return where(Checks.valid(() -> extras.where.and(condition)));
+        return where(Checks.valid(() -> spec.extras.where().and(condition)));
     }
 
     public Write where(String field, String operator, Object value) {
-        return where(Checks.valid(() -> extras.where.and(field, operator, value)));
+        return where(Checks.valid(() -> spec.extras.where().and(field, operator, value)));
     }
 
     public String layer() {
-        return name.layer();
+        return spec.name.layer();
     }
 
     public String id() {
-        return name.id();
+        return spec.name.id();
     }
 
     @Override
     public String toString() {
-        return delete
-                ? "delete " + name
-                : extras.patch != null ? "patch " + name : "put " + name + " at " + lat + "," + lon;
-    }
-
-    /** Of its value and fields. */
-    int bytes() {
-        return value.length + extras.attributes.size();
-    }
-
-    /** Whether it fails for want of its item, whatever its conditions. */
-    boolean needsItem() {
-        return extras.patch != null && !extras.patch.getOrInsert();
+        return spec.toString();
     }
 
     private Write where(Filter where) {
-        return with(new Extras(extras.attributes, extras.patch, where, extras.ttlMillis, false));
+        return with(new Extras(spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis(), false));
     }
 
     private Write with(Extras other) {
-        return new Write(name, delete, lat, lon, value, condition, version, other);
+        return new Write(new WriteSpec(
+                spec.name, spec.delete, spec.lat, spec.lon, spec.value, spec.condition, spec.version, other));
     }
 
     private Extras patched(UnaryOperator<Patch.Builder> change) {
-        return extras.patch == null
-                ? extras
+        return spec.extras.patch() == null
+                ? spec.extras
                 : new Extras(
-                        extras.attributes,
-                        change.apply(extras.patch.toBuilder()).build(),
-                        extras.where,
-                        extras.ttlMillis,
+                        spec.extras.attributes(),
+                        change.apply(spec.extras.patch().toBuilder()).build(),
+                        spec.extras.where(),
+                        spec.extras.ttlMillis(),
                         false);
     }
 
     private void checkNotDelete(String what) {
-        if (delete) {
+        if (spec.delete) {
             throw Checks.invalid("a delete takes no " + what);
         }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Circle;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.WireItem;

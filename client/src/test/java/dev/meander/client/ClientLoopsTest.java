@@ -3,6 +3,9 @@ package dev.meander.client;
 import static dev.meander.client.VirtualLoop.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.internal.ClientLoop;
+import dev.meander.client.internal.ClientLoops;
+import dev.meander.client.internal.call.Usage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.meander.client.internal.read.Found;
+import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;

@@ -6,6 +6,7 @@ import static dev.meander.wire.Message.BodyCase.QUERY;
 import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.internal.call.Errors;
 import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
 import java.time.Duration;
@@ -108,7 +109,7 @@ class OverloadTest {
                 IntStream.range(0, 200).mapToObj(i -> client.search(HERE)).toList();
         client.close();
 
-        calls.forEach(call -> assertThat(cluster.failure(call)).hasMessage(AsyncClient.CLOSED));
+        calls.forEach(call -> assertThat(cluster.failure(call)).hasMessage(Errors.CLOSED));
     }
 
     @Test

@@ -40,7 +40,7 @@ class RandomSearchTest {
             List<String> expected = bruteForce(search);
 
             List<String> found = names(cluster.loop.await(client.search(search)));
-            if (search.sorted) {
+            if (search.spec.sorted) {
                 assertThat(found).as("%s", search).isEqualTo(expected);
             } else {
                 assertThat(found.stream().sorted()).as("%s", search).isEqualTo(sorted(expected));
@@ -146,13 +146,13 @@ class RandomSearchTest {
     }
 
     private List<String> bruteForce(Search search) {
-        Comparator<WireItem> byDistance = Comparator.comparingDouble(
-                item -> Geo.distanceMeters(search.centre.lat(), search.centre.lon(), item.getLat(), item.getLon()));
+        Comparator<WireItem> byDistance = Comparator.comparingDouble(item ->
+                Geo.distanceMeters(search.spec.centre.lat(), search.spec.centre.lon(), item.getLat(), item.getLon()));
         return cluster.store.ground.values().stream()
-                .filter(item -> search.area.contains(item.getLat(), item.getLon()))
-                .filter(item -> search.wants(ItemName.of(item.getName()).layer()))
+                .filter(item -> search.spec.area.contains(item.getLat(), item.getLon()))
+                .filter(item -> search.spec.wants(ItemName.of(item.getName()).layer()))
                 .sorted(byDistance)
-                .limit(search.limit == 0 ? Long.MAX_VALUE : search.limit)
+                .limit(search.spec.limit == 0 ? Long.MAX_VALUE : search.spec.limit)
                 .sorted(byDistance.thenComparing(
                         item -> ItemName.of(item.getName()).toString()))
                 .map(item -> ItemName.of(item.getName()).toString())

@@ -72,10 +72,10 @@ class RoutingTest {
 
     @Test
     void aRangeInTheCoveringThatMissesTheCircleIsNotAsked() {
-        Span corner = HERE.area.covering().stream()
+        Span corner = HERE.spec.area.covering().stream()
                 .flatMap(span -> List.of(span.start(), new Key(span.end().cell() - 1000, 0)).stream())
                 .map(start -> new Span(start, new Key(start.cell() + 1000, 0)))
-                .filter(span -> !HERE.area.meets(span))
+                .filter(span -> !HERE.spec.area.meets(span))
                 .findFirst()
                 .orElseThrow();
         cluster.place(corner, 4, 5, 6);

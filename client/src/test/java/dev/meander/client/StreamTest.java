@@ -6,7 +6,13 @@ import static dev.meander.wire.Message.BodyCase.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.meander.client.routing.Cluster;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.read.DistinctRows;
+import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.HashPage;
+import dev.meander.client.internal.rows.SeenNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,9 +104,9 @@ class StreamTest {
                 Long.MAX_VALUE,
                 error -> {});
         List<Integer> pages = new ArrayList<>();
-        DistinctRows rows = new DistinctRows(scope, ALL.area) {
+        DistinctRows rows = new DistinctRows(scope, ALL.spec.area) {
             @Override
-            void deliver(List<Chunk> chunks) {
+            protected void deliver(List<Chunk> chunks) {
                 pages.add(Chunk.count(chunks));
             }
         };

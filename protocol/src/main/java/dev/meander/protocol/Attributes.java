@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -87,6 +88,12 @@ public final class Attributes {
     /** 0 if it has none. */
     public static long deadline(byte[] bytes, int from, int to) {
         return afterDeadline(bytes, from, to) == from ? 0 : (long) number(bytes, from);
+    }
+
+    /** Until the deadline, at this time by the cluster's clock, and at least a millisecond. Null if there is none. */
+    public static @Nullable Duration timeLeft(byte[] attributes, int from, int to, long nowMillis) {
+        long deadline = deadline(attributes, from, to);
+        return deadline == 0 ? null : Duration.ofMillis(Math.max(1, deadline - nowMillis));
     }
 
     /** For attributes that have none. */

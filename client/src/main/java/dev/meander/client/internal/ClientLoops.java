@@ -1,0 +1,88 @@
+package dev.meander.client.internal;
+
+import dev.meander.protocol.ItemName;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * The threads of one client, and which of them takes a call. Calls that share a thread share its wake-ups and system
+ * calls, which are most of their cost. So reads go to the first thread that keeps up, and the others start when needed.
+ */
+public final class ClientLoops {
+    /** A write costs a fraction of a read, and the more of them leave together, the less they cost the servers. */
+    private static final int THREADS_PER_WRITER = 8;
+
+    private final int most;
+    private final int writers;
+    private final IntFunction<ClientLoop> newLoop;
+    private volatile ClientLoop[] started;
+    private boolean closed;
+
+    /** {@code newLoop} takes a thread's number. */
+    public ClientLoops(int most, IntFunction<ClientLoop> newLoop) {
+        this.most = most;
+        this.writers = (most + THREADS_PER_WRITER - 1) / THREADS_PER_WRITER;
+        this.newLoop = newLoop;
+        this.started = new ClientLoop[] {newLoop.apply(0)};
+        first().start();
+    }
+
+    public ClientLoop first() {
+        return started[0];
+    }
+
+    public ClientLoop forRead() {
+        ClientLoop[] loops = started;
+        if (most == 1) {
+            return loops[0];
+        }
+        ClientLoop best = loops[0];
+        double least = Double.MAX_VALUE;
+        for (ClientLoop loop : loops) {
+            double strain = loop.strain();
+            if (strain < 1) {
+                return loop;
+            }
+            if (strain < least) {
+                best = loop;
+                least = strain;
+            }
+        }
+        return loops.length < most ? number(loops.length) : best;
+    }
+
+    int writers() {
+        return writers;
+    }
+
+    /**
+     * The number of the thread that takes every write of this name, which keeps them in order. Names are divided as
+     * homes are, so that the writes for one home leave together.
+     */
+    public int writerOf(ItemName name) {
+        return (int) (((name.hash() >>> 31) * writers) >>> 32);
+    }
+
+    /** Starts the thread, and those before it, if need be. After {@link #close} it gives one that refuses calls. */
+    public ClientLoop number(int number) {
+        ClientLoop[] loops = started;
+        return number < loops.length ? loops[number] : startUpTo(number);
+    }
+
+    public synchronized void close() {
+        closed = true;
+        List.of(started).forEach(ClientLoop::close);
+    }
+
+    private synchronized ClientLoop startUpTo(int number) {
+        while (!closed && started.length <= number) {
+            ClientLoop loop = newLoop.apply(started.length);
+            loop.startFrom(first());
+            ClientLoop[] more = Arrays.copyOf(started, started.length + 1);
+            more[started.length] = loop;
+            started = more;
+        }
+        return closed ? first() : started[number];
+    }
+}

@@ -1,0 +1,100 @@
+package dev.meander.client.internal;
+
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.internal.write.PendingWrite;
+import dev.meander.client.internal.write.WriteSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A batch of writes, divided between the threads that own their names, and the future that their outcomes complete. */
+public final class SplitBatch {
+    private final CompletableFuture<List<Outcome>> future = new CompletableFuture<>();
+    private final Outcome[] outcomes;
+    private int partsLeft;
+    private boolean anySent;
+
+    /** The writes of one thread. */
+    private final class Part implements PendingWrite.Caller {
+        final List<WriteSpec> writes = new ArrayList<>();
+        /** Where in the batch each of them is. */
+        int[] positions = new int[16];
+
+        int answered;
+
+        void add(WriteSpec write, int position) {
+            if (writes.size() == positions.length) {
+                positions = Arrays.copyOf(positions, 2 * positions.length);
+            }
+            positions[writes.size()] = position;
+            writes.add(write);
+        }
+
+        @Override
+        public void done(int index, Outcome outcome) {
+            outcomes[positions[index]] = outcome;
+            if (++answered == writes.size() && endPart(true)) {
+                complete();
+            }
+        }
+
+        void refused(MeanderException error) {
+            Outcome refusal = new Outcome(0, false, error);
+            for (int i = 0; i < writes.size(); i++) {
+                outcomes[positions[i]] = refusal;
+            }
+            if (!endPart(false)) {
+                return;
+            }
+            if (anySent) {
+                complete();
+            } else {
+                future.completeExceptionally(error);
+            }
+        }
+
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
+
+    private SplitBatch(int size) {
+        outcomes = new Outcome[size];
+    }
+
+    /** The future fails only if every thread refused its part. */
+    public static CompletableFuture<List<Outcome>> submit(List<WriteSpec> writes, ClientLoops loops) {
+        SplitBatch batch = new SplitBatch(writes.size());
+        Part[] parts = new Part[loops.writers()];
+        int position = 0;
+        for (WriteSpec write : writes) {
+            int writer = loops.writerOf(write.name);
+            if (parts[writer] == null) {
+                parts[writer] = batch.new Part();
+                batch.partsLeft++;
+            }
+            parts[writer].add(write, position++);
+        }
+        for (int writer = 0; writer < parts.length; writer++) {
+            Part part = parts[writer];
+            if (part != null) {
+                loops.number(writer).submit(part.writes, part, part::refused);
+            }
+        }
+        return batch.future;
+    }
+
+    /** True for the last. */
+    private synchronized boolean endPart(boolean sent) {
+        anySent |= sent;
+        return --partsLeft == 0;
+    }
+
+    private void complete() {
+        future.complete(Collections.unmodifiableList(Arrays.asList(outcomes)));
+    }
+}

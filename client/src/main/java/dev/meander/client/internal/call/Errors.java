@@ -1,0 +1,34 @@
+package dev.meander.client.internal.call;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.wire.Failure;
+
+/** Makes the exceptions with which calls fail. */
+public final class Errors {
+    public static final String CLOSED = "the client is closed";
+
+    private Errors() {}
+
+    /** Without a stack trace: the loop's would say nothing, and refusals must stay cheap under overload. */
+    public static MeanderException onLoop(ErrorCode code, String message) {
+        return new MeanderException(code, message, false);
+    }
+
+    /** For a failure that is known to have changed nothing. */
+    public static MeanderException of(Failure failure) {
+        ErrorCode code = switch (failure.getCode()) {
+            case INVALID -> ErrorCode.INVALID;
+            case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
+            case TOO_LARGE -> ErrorCode.TOO_LARGE;
+            case OVERLOADED -> ErrorCode.OVERLOADED;
+            case CONFLICT -> ErrorCode.CONFLICT;
+            default -> ErrorCode.UNAVAILABLE;
+        };
+        return onLoop(code, failure.getMessage());
+    }
+
+    public static MeanderException closed() {
+        return new MeanderException(ErrorCode.UNAVAILABLE, CLOSED);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.meander.client.internal.call;
+
+import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.rows.SeenNames;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** One call of the user's, other than a write. When it ends, so do all the operations that work for it. */
+public final class Scope {
+    /** The calls that are in progress on one thread. */
+    public static final class Group {
+        public final Set<Scope> active = new LinkedHashSet<>();
+        private final AtomicInteger running = new AtomicInteger();
+        private final Usage usage;
+
+        public Group(Usage usage) {
+            this.usage = usage;
+        }
+
+        /** From any thread. */
+        public int running() {
+            return running.get();
+        }
+
+        /** If true, a scope must follow, and gives the place back when it ends. */
+        public boolean admits(int maxReads) {
+            if (usage.reads.incrementAndGet() <= maxReads) {
+                return true;
+            }
+            usage.reads.decrementAndGet();
+            return false;
+        }
+    }
+
+    private static final int MAX_SHORT_PARTS = 4;
+
+    public final Cluster cluster;
+    public final ClientOptions options;
+    private final Group group;
+    private final Consumer<MeanderException> onFailure;
+    private long heldBytes;
+    private long deadlineNanos;
+    private int parts;
+    private boolean ended;
+    private Runnable releaseTables = () -> {};
+
+    public Scope(
+            Cluster cluster,
+            ClientOptions options,
+            Group group,
+            long deadlineNanos,
+            Consumer<MeanderException> onFailure) {
+        this.cluster = cluster;
+        this.options = options;
+        this.group = group;
+        this.deadlineNanos = deadlineNanos;
+        this.onFailure = onFailure;
+        group.active.add(this);
+        group.running.lazySet(group.active.size());
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    long nanosLeft() {
+        return deadlineNanos - cluster.loop.nanos();
+    }
+
+    /** Part of the answer has come. One of many parts counts as a page even if it is small, as on cold ground. */
+    public void progressed(boolean page) {
+        if (page || ++parts > MAX_SHORT_PARTS) {
+            renew();
+        }
+    }
+
+    /** Starts the timeout anew, which only a long answer may do, for its next page. */
+    public void renew() {
+        deadlineNanos = cluster.loop.nanos() + options.timeout().toNanos();
+    }
+
+    /** Counts memory until the call ends, and fails the call if there is none. */
+    public void hold(long bytes) {
+        if (ended) {
+            return;
+        }
+        long counted = countedBytes();
+        heldBytes += bytes;
+        long all = countedBytes() == 0 ? 0 : group.usage.answerBytes.addAndGet(heldBytes - counted);
+        long limit = options.maxAnswerBytes();
+        if (heldBytes > limit) {
+            fail(Errors.onLoop(
+                    ErrorCode.TOO_LARGE,
+                    "the answer is over the limit of " + limit
+                            + " bytes (maxAnswerBytes); stream it unsorted, or ask for fewer items"));
+        } else if (countedBytes() > 0 && all > limit) {
+            fail(Errors.onLoop(
+                    ErrorCode.OVERLOADED, "other large answers take up this client's memory (maxAnswerBytes)"));
+        }
+    }
+
+    /** A table of names, which must not be used once the call has ended. {@code first} is how many come at once. */
+    public SeenNames seenNames(long key0, long key1, int first) {
+        SeenNames table = new SeenNames(key0, key1, first, group.usage.hashPages);
+        Runnable earlier = releaseTables;
+        releaseTables = () -> {
+            earlier.run();
+            table.release();
+        };
+        return table;
+    }
+
+    public void end() {
+        if (!ended) {
+            ended = true;
+            group.active.remove(this);
+            group.running.lazySet(group.active.size());
+            group.usage.reads.decrementAndGet();
+            releaseTables.run();
+            if (countedBytes() > 0) {
+                group.usage.answerBytes.addAndGet(-heldBytes);
+            }
+        }
+    }
+
+    /** Small answers do not count: they are never the cause, and {@code maxReads} bounds them. */
+    private long countedBytes() {
+        return heldBytes > options.pageBytes() ? heldBytes : 0;
+    }
+
+    public void fail(MeanderException error) {
+        if (!ended) {
+            end();
+            onFailure.accept(error);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.meander.client.internal.call;
+
+import dev.meander.client.internal.rows.HashPage;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the calls in progress on all the threads of one client take of the limits in its {@link ClientOptions}, and of its spare memory. */
+public final class Usage {
+    public static final long MAX_WRITE_BYTES = 256L << 20;
+
+    public final Intake.Waiting waitingReads = new Intake.Waiting();
+    public final Intake.Waiting waitingWrites = new Intake.Waiting();
+    final AtomicInteger reads = new AtomicInteger();
+    /** Of the answers being gathered that are larger than a page. */
+    final AtomicLong answerBytes = new AtomicLong();
+
+    final HashPage.Pool hashPages = new HashPage.Pool();
+
+    public final AtomicInteger writes = new AtomicInteger();
+    public final AtomicLong writeBytes = new AtomicLong();
+}

@@ -1,0 +1,147 @@
+package dev.meander.client.internal.read;
+
+import static dev.meander.protocol.Clocks.USABLE_RETENTION;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.Note;
+import dev.meander.wire.Place;
+import dev.meander.wire.WireItem;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the items of which a query has seen a note but no copy, since they may have moved into ground already read.
+ */
+final class Chase extends Fetch {
+    private static final int MAX_NOTES = 500_000;
+
+    private final SearchSpec search;
+    private final Results results;
+    private final Map<ItemName, Note> newest = new LinkedHashMap<>();
+    private List<Chunk> caught = new ArrayList<>();
+    private Runnable onEnd = () -> {};
+    private final NoteWindow window;
+
+    /** An item whose note has been forgotten, and the shortest time for which such a note is sure to have been kept. */
+    private @Nullable ItemName untraced;
+
+    private double keptNanos = Double.MAX_VALUE;
+
+    Chase(Scope scope, Trace trace, SearchSpec search, Results results, NoteWindow window) {
+        super(scope, trace);
+        this.window = window;
+        this.search = search;
+        this.results = results;
+    }
+
+    void note(List<Note> notes) {
+        for (Note note : notes) {
+            ItemName name = ItemName.of(note.getName());
+            if (search.wants(name.layer())) {
+                newest.merge(name, note, (old, other) -> other.getVersion() > old.getVersion() ? other : old);
+            }
+        }
+        if (newest.size() > MAX_NOTES) {
+            newest.keySet().removeIf(results::has);
+            if (newest.size() > MAX_NOTES / 2) {
+                fail(Errors.onLoop(ErrorCode.OVERLOADED, "too many items moved while the search ran"));
+            }
+        }
+    }
+
+    /** Starts, once all the query's ground has been read. */
+    void run(Runnable onEnd) {
+        this.onEnd = onEnd;
+        newest.forEach((name, note) -> {
+            if (!results.has(name)) {
+                follow(name, note);
+            }
+        });
+        newest.clear();
+        resume();
+    }
+
+    private void follow(ItemName name, Note note) {
+        if (!note.getDeleted() && results.area().contains(note.getToLat(), note.getToLon())) {
+            trace.chased();
+            want(
+                    name,
+                    Place.newBuilder()
+                            .setName(note.getName())
+                            .setCell(note.getToCell())
+                            .setVersion(note.getVersion())
+                            .build());
+        }
+    }
+
+    @Override
+    boolean settle(Want want, Fetched fetched) {
+        long version = want.place.getVersion();
+        if (fetched.hasItem() && fetched.getItem().getVersion() >= version) {
+            WireItem item = fetched.getItem();
+            if (results.area().contains(item.getLat(), item.getLon())
+                    && search.criteria.where().matches(item.getAttributes())) {
+                caught.add(Chunk.of(want.name, item, search.values, search.attributes));
+            }
+            return true;
+        }
+        if (fetched.hasNote() && fetched.getNote().getVersion() >= version) {
+            follow(want.name, fetched.getNote());
+            return true;
+        }
+        if (fetched.getFloor() < version) {
+            noteRefusal("its replicas have not caught up with a move of " + want.name);
+            return false;
+        }
+        // The key's note has been forgotten. That is harmless only if the note was complete before the query began.
+        Route route = cluster.map.route(want.key);
+        untraced = want.name;
+        keptNanos = Math.min(
+                keptNanos, route == null ? 0 : USABLE_RETENTION * route.range().getRetentionMs() * 1e6);
+        return true;
+    }
+
+    @Override
+    boolean wantsValues() {
+        return search.values;
+    }
+
+    @Override
+    void replyDone() {
+        if (!caught.isEmpty() && !hasEnded()) {
+            List<Chunk> chunks = caught;
+            caught = new ArrayList<>();
+            results.add(chunks, false, false);
+        }
+    }
+
+    @Override
+    void finished() {
+        if (untraced == null) {
+            onEnd.run();
+            return;
+        }
+        window.askElapsed(elapsedNanos -> {
+            if (scope.hasEnded()) {
+                return;
+            }
+            if (elapsedNanos < keptNanos) {
+                onEnd.run();
+            } else {
+                scope.fail(Errors.onLoop(
+                        ErrorCode.UNAVAILABLE,
+                        "the search ran for longer than servers remember moves (notes.retention-ms), and lost track of "
+                                + untraced));
+            }
+        });
+    }
+}

@@ -1,0 +1,18 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Row;
+import java.util.List;
+
+/**
+ * What a search has found, for an {@link dev.meander.client.Answer}: the items of both lists.
+ *
+ * @param readMillis by the cluster's clock
+ * @param rows empty unless the search is sorted
+ */
+public record Found(SearchSpec search, long readMillis, Trace.Snapshot trace, List<Chunk> chunks, List<Row> rows) {
+    Found(Scope scope, SearchSpec search, Trace trace, List<Chunk> chunks, List<Row> rows) {
+        this(search, scope.cluster.peers.timeMillis(), trace.snapshot(), chunks, rows);
+    }
+}

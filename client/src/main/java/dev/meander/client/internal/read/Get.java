@@ -1,0 +1,109 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Operation;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.WireItem;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks an item's home where it is, and reads it there; starts again if it has moved on meanwhile. */
+public final class Get extends Operation {
+    private final ItemName name;
+    private final Consumer<Optional<Item>> onItem;
+    private final boolean values;
+    private boolean missedOnce;
+
+    public Get(Scope scope, ItemName name, boolean values, Consumer<Optional<Item>> onItem) {
+        super(scope);
+        this.name = name;
+        this.values = values;
+        this.onItem = onItem;
+    }
+
+    static Item item(Scope scope, ItemName name, WireItem item) {
+        byte[] attributes = item.getAttributes().toByteArray();
+        return new Item(
+                name.layer(),
+                name.id(),
+                item.getLat(),
+                item.getLon(),
+                item.getValue().toByteArray(),
+                item.getVersion(),
+                Attributes.fields(attributes, 0, attributes.length),
+                Attributes.timeLeft(attributes, 0, attributes.length, scope.cluster.peers.timeMillis()));
+    }
+
+    /** Whether the key still holds what its home spoke of, or something newer. */
+    static boolean isThere(Fetch.Want want, Fetched fetched) {
+        return fetched.hasItem() && fetched.getItem().getVersion() >= want.place.getVersion();
+    }
+
+    @Override
+    protected void advance() {
+        if (nanosLeft() <= 0) {
+            fail(Errors.onLoop(ErrorCode.UNAVAILABLE, name + " was never where its home said it was"));
+            return;
+        }
+        LocateRequest request =
+                LocateRequest.newBuilder().setName(name.toWire()).build();
+        new Locate(scope, name.homeKey(), request, this::located).resume();
+    }
+
+    private void located(LocateReply reply) {
+        if (reply.getArrivingCount() > 0) {
+            fetched(
+                    values
+                            ? reply.getArriving(0)
+                            : reply.getArriving(0).toBuilder().clearValue().build());
+        } else if (reply.getPlacesCount() == 0) {
+            onItem.accept(Optional.empty());
+        } else {
+            Fetch fetch = new Fetch(scope, new Trace()) {
+                private @Nullable WireItem found;
+
+                @Override
+                boolean settle(Want want, Fetched fetched) {
+                    found = isThere(want, fetched) ? fetched.getItem() : null;
+                    return true;
+                }
+
+                @Override
+                boolean wantsValues() {
+                    return values;
+                }
+
+                @Override
+                void settledOne() {
+                    // However often a get starts again, it has one timeout.
+                }
+
+                @Override
+                void finished() {
+                    fetched(found);
+                }
+            };
+            fetch.want(name, reply.getPlaces(0));
+            fetch.resume();
+        }
+    }
+
+    private void fetched(@Nullable WireItem found) {
+        if (found != null) {
+            onItem.accept(Optional.of(item(scope, name, found)));
+        } else if (missedOnce) {
+            wakeBy(backOff());
+        } else {
+            missedOnce = true;
+            resume();
+        }
+    }
+}

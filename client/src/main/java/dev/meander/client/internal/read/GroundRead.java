@@ -1,0 +1,327 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Operation;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.client.internal.routing.Peers;
+import dev.meander.client.internal.routing.Replicas.Routed;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that any replica can serve. It holds the rules that queries and fetches share: when to hedge, whom not to ask
+ * again just yet, and when to give up. The subclass knows what work is still open.
+ */
+abstract class GroundRead<W extends Routed> extends Operation {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long MAX_REVIEW_NANOS = 100_000_000;
+    private static final long EXCLUSION_NANOS = 200_000_000;
+    /** A later page waits behind other reads, and nobody waits for it by the millisecond. */
+    private static final long PAGE_SILENCE_NANOS = 25_000_000;
+    /** A read that later ones have passed is held up by something of its own, such as cold ground, after so many silences. */
+    private static final int OVERTAKEN_SILENCES = 4;
+
+    /** One request in flight. */
+    final class Ask {
+        final Peer peer;
+        final List<W> work;
+        final long sentNanos;
+        /** Its work is open again for others, though its reply is still welcome. */
+        boolean overdue;
+
+        private final boolean small;
+        private long call;
+        private long reviewNanos;
+
+        private Ask(Peer peer, List<W> work, long sentNanos, boolean small) {
+            this.peer = peer;
+            this.work = work;
+            this.sentNanos = sentNanos;
+            this.small = small;
+        }
+    }
+
+    final Trace trace;
+    final List<Ask> asks = new ArrayList<>(2);
+    private final List<Peer> excluded = new ArrayList<>(0);
+    private long readmitNanos = NEVER;
+    private boolean backingOff;
+    private boolean overloaded;
+    private boolean paused;
+    private boolean refused;
+    /** It may try the replicas of a range that is out, for this round. */
+    private boolean scouting;
+
+    private boolean admitted;
+    private boolean hedged;
+    private String lastRefusal = "";
+    private @Nullable Route lastRoute;
+
+    GroundRead(Scope scope, Trace trace) {
+        super(scope);
+        this.trace = trace;
+    }
+
+    /** Asks for the open work that no timely ask covers, or ends the read if none is left. */
+    abstract void proceed();
+
+    /** Takes any reply but a failure. */
+    abstract void received(Ask ask, Message reply);
+
+    /** Whether any of this work is still to be done. */
+    abstract boolean isOpen(W work);
+
+    /** Whether so much has been done that an overloaded server is worth waiting for. */
+    abstract boolean isBulk();
+
+    /** Whether the caller has no room for more rows, so that time does not count. */
+    abstract boolean isPaused();
+
+    @Override
+    protected final void advance() {
+        long now = cluster.loop.nanos();
+        if (paused) {
+            progressed(true);
+        }
+        if (now >= readmitNanos) {
+            excluded.clear();
+            readmitNanos = NEVER;
+            backingOff = false;
+            scouting = false;
+        }
+        for (int i = 0; i < asks.size(); i++) {
+            review(asks.get(i), now);
+        }
+        proceed();
+        if (hasEnded()) {
+            return;
+        }
+        paused = isPaused() && asks.stream().allMatch(ask -> ask.overdue);
+        if (paused) {
+            return;
+        }
+        if (nanosLeft() <= 0) {
+            giveUp(asks.isEmpty() ? lastRoute : asks.get(0).work.get(0).route());
+            return;
+        }
+        long wake = Math.min(readmitNanos, now + Math.min(nanosLeft(), MAX_REVIEW_NANOS));
+        for (int i = 0; i < asks.size(); i++) {
+            wake = Math.min(wake, asks.get(i).reviewNanos);
+        }
+        wakeBy(wake);
+    }
+
+    final boolean isUsable(Peer peer) {
+        if (!excluded.isEmpty() && excluded.contains(peer)) {
+            return false;
+        }
+        for (int i = 0; i < asks.size(); i++) {
+            // When all fall silent together, as in a pause of this process, going from one to the next triples the
+            // load.
+            if (asks.get(i).overdue && (asks.get(i).peer == peer || peer.isStalled(cluster.loop.nanos()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    final void ask(Peer peer, List<W> work, Message.Builder request, boolean small) {
+        if (!isAdmitted(work)) {
+            return;
+        }
+        Route route = work.get(0).route();
+        if (refused && !scouting) {
+            scouting = cluster.outages.mayTry(route.span());
+            if (!scouting) {
+                stranded(route);
+                return;
+            }
+        }
+        boolean hedge = false;
+        for (int i = 0; i < asks.size(); i++) {
+            hedge |= asks.get(i).overdue;
+        }
+        hedged |= hedge;
+        trace.asked(peer, hedge);
+        Ask ask = new Ask(peer, work, cluster.loop.nanos(), small);
+        cluster.keepAlive.reading(route, peer, ask.sentNanos);
+        ask.reviewNanos = ask.sentNanos + allowedSilenceNanos(ask);
+        asks.add(ask);
+        // A server that is talking has not lost the request, and asking again would only add to its queue.
+        cluster.peers.read(peer, request, options.timeout().toNanos(), small, reply -> replied(ask, reply));
+        ask.call = request.getCall();
+    }
+
+    /**
+     * Fails the read if its ranges are throttled. Only the first such range decides, or a wide read would never pass.
+     * Once it has passed, its further rounds pass too.
+     */
+    final boolean isAdmitted(List<W> work) {
+        for (int i = 0; !admitted && cluster.throttle.isActive() && !isBulk() && i < work.size(); i++) {
+            Route route = work.get(i).route();
+            if (cluster.throttle.limits(route)) {
+                admitted = cluster.throttle.mayRetry(route);
+                if (!admitted) {
+                    fail(Errors.onLoop(
+                            ErrorCode.OVERLOADED,
+                            "the servers of range " + route.range().getId() + " keep refusing reads"));
+                    return false;
+                }
+            }
+        }
+        admitted = true;
+        return true;
+    }
+
+    /** The server did not do all that it was asked, so others come first for a while. */
+    final void refusedBy(Peer peer, List<RangeHint> hints) {
+        refused = true;
+        exclude(peer);
+        cluster.misrouted(hints);
+    }
+
+    /** No replica of this route can be asked now; null stands for a key that has no route. */
+    final void stranded(@Nullable Route route) {
+        lastRoute = route;
+        boolean hopeless = !awaitsLiveServer() && (overloaded ? !isBulk() : cluster.isHopeless(route));
+        if (hopeless) {
+            giveUp(route);
+        } else if (!backingOff) {
+            backingOff = true;
+            readmitNanos = backOff();
+        }
+    }
+
+    final boolean wasRefused() {
+        return refused;
+    }
+
+    final void noteRefusal(String reason) {
+        lastRefusal = reason;
+    }
+
+    private boolean awaitsLiveServer() {
+        long now = cluster.loop.nanos();
+        return asks.stream().anyMatch(ask -> ask.overdue && !ask.peer.isDown(now));
+    }
+
+    private long allowedSilenceNanos(Ask ask) {
+        long slow = cluster.peers.slowNanos();
+        return ask.small ? slow : Math.max(PAGE_SILENCE_NANOS, 2 * slow);
+    }
+
+    /** Makes the ask overdue, so that another replica is asked too, if its server has fallen silent on it. */
+    private void review(Ask ask, long now) {
+        if (now < ask.reviewNanos) {
+            return;
+        }
+        Peer peer = ask.peer;
+        cluster.peers.listen(peer, now);
+        long age = now - ask.sentNanos;
+        long allowed = allowedSilenceNanos(ask);
+        long silence = Math.min(age, peer.silenceNanos(now));
+        boolean silent = silence >= allowed
+                || (ask.small && age >= OVERTAKEN_SILENCES * allowed && Peers.hasOvertaken(peer, ask.sentNanos));
+        ask.overdue = ask.overdue
+                || peer.isStalled(now)
+                || (silent
+                        && options.hedging()
+                        && cluster.replicas.hasQuicker(ask.work.get(0).route(), peer, age)
+                        && cluster.hedges.spend());
+        if (peer.isStalled(now)) {
+            cluster.peers.probe(peer);
+        }
+        // The longer it has waited, the less a moment matters, and a queue of thousands must not be reviewed
+        // constantly.
+        ask.reviewNanos = now + Math.min(MAX_REVIEW_NANOS, ask.overdue ? NEVER : Math.max(age / 2, allowed - silence));
+    }
+
+    /** Forgets these asks, and tells their servers to spare the work. */
+    final void cancel(Predicate<Ask> needless) {
+        for (int i = asks.size() - 1; i >= 0; i--) {
+            if (needless.test(asks.get(i))) {
+                Ask ask = asks.remove(i);
+                cluster.peers.cancel(ask.peer, ask.call);
+            }
+        }
+    }
+
+    private void replied(Ask ask, Message reply) {
+        if (ask.small && Peers.isSmallAnswer(reply)) {
+            cluster.hedgeDelay.observe(cluster.loop.nanos() - ask.sentNanos > cluster.hedgeDelay.nanos());
+        }
+        if (hasEnded() || !asks.remove(ask)) {
+            if (hedged && !Peers.isLost(reply)) {
+                cluster.hedges.wasted(reply.getSerializedSize());
+            }
+            return;
+        }
+        if (reply.hasFailure()) {
+            failed(ask, reply);
+        } else {
+            overloaded = false;
+            if (cluster.throttle.isActive()) {
+                ask.work.forEach(part -> cluster.throttle.served(part.route()));
+            }
+            cluster.hedges.used(reply.getSerializedSize());
+            received(ask, reply);
+        }
+        if (hedged) {
+            cancel(other -> other.work.stream().noneMatch(this::isOpen));
+        }
+        resume();
+    }
+
+    private void failed(Ask ask, Message reply) {
+        Failure failure = reply.getFailure();
+        lastRoute = ask.work.get(0).route();
+        if (!Peers.isLost(reply)) {
+            lastRefusal = failure.getMessage();
+        }
+        switch (failure.getCode()) {
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OUTLASTED, READ_FAILED -> fail(Errors.of(failure));
+            case OVERLOADED -> {
+                exclude(ask.peer);
+                boolean covered = ask.overdue || awaitsLiveServer() || isBulk();
+                if (!covered) {
+                    ask.work.forEach(part -> cluster.throttle.refused(part.route()));
+                }
+                if (!covered
+                        && (overloaded
+                                || !cluster.throttle.mayRetry(ask.work.get(0).route()))) {
+                    fail(Errors.of(failure));
+                }
+                overloaded = true;
+            }
+            default -> {
+                if (Peers.isLost(reply)) {
+                    exclude(ask.peer);
+                } else {
+                    refusedBy(ask.peer, failure.getHintsList());
+                }
+            }
+        }
+    }
+
+    private void exclude(Peer peer) {
+        // A server that has no leases refuses fast, and so would look the best to the next read.
+        peer.reportLoad(100);
+        excluded.add(peer);
+        readmitNanos = Math.min(readmitNanos, cluster.loop.nanos() + EXCLUSION_NANOS);
+    }
+
+    private void giveUp(@Nullable Route route) {
+        fail(
+                overloaded
+                        ? Errors.onLoop(ErrorCode.OVERLOADED, lastRefusal)
+                        : Errors.of(cluster.unavailable(route, lastRefusal)));
+    }
+}

@@ -1,0 +1,108 @@
+package dev.meander.client.internal.read;
+
+import com.google.protobuf.ByteString;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Operation;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.routing.LeaderSearch;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.client.internal.routing.Peers;
+import dev.meander.geo.Key;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One question to the leader of a home. */
+public final class Locate extends Operation {
+    private static final long WATCH_NANOS = 100_000_000;
+
+    private final Key key;
+    private final LocateRequest request;
+    private final Consumer<LocateReply> onReply;
+    private final LeaderSearch search;
+    private @Nullable Peer asked;
+    private String lastRefusal = "";
+
+    public Locate(Scope scope, Key key, LocateRequest request, Consumer<LocateReply> onReply) {
+        super(scope);
+        this.key = key;
+        this.request = request;
+        this.onReply = onReply;
+        this.search = new LeaderSearch(cluster.peers);
+    }
+
+    /** Whether a page of names ends past where it began. If not, fails the call. */
+    public static boolean leadsOn(Scope scope, Key from, ByteString after, LocateReply page) {
+        Key next = Wire.key(page.getNext());
+        if (next.isBefore(from)
+                || (next.equals(from)
+                        && (page.getAfter().isEmpty() || page.getAfter().equals(after)))) {
+            scope.fail(Errors.onLoop(ErrorCode.UNAVAILABLE, "a home's page does not say where it ends"));
+            return false;
+        }
+        return true;
+    }
+
+    @Override
+    protected void advance() {
+        long now = cluster.loop.nanos();
+        Route route = cluster.map.route(key);
+        if (nanosLeft() <= 0) {
+            giveUp(route);
+            return;
+        }
+        if (asked != null && !asked.isDown(now)) {
+            cluster.peers.watch(asked);
+            wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
+            return;
+        }
+        Peer peer = route == null ? null : search.next(route, now);
+        asked = peer;
+        if (route != null && peer != null) {
+            Message.Builder message = Message.newBuilder().setLocate(request);
+            cluster.peers.call(
+                    peer, message, cluster.map.failover().electionNanos(), reply -> replied(peer, route, reply));
+            wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
+        } else if (cluster.isHopeless(route)) {
+            giveUp(route);
+        } else {
+            search.restart();
+            wakeBy(backOff());
+        }
+    }
+
+    private void replied(Peer peer, Route route, Message reply) {
+        if (hasEnded()) {
+            return;
+        }
+        if (reply.hasLocateReply()) {
+            end();
+            cluster.outages.served(key);
+            onReply.accept(reply.getLocateReply());
+            return;
+        }
+        Failure failure = reply.getFailure();
+        switch (failure.getCode()) {
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED -> fail(Errors.of(failure));
+            default -> {
+                lastRefusal = Peers.isLost(reply) ? lastRefusal : failure.getMessage();
+                search.refusedBy(peer, route);
+                cluster.misrouted(failure.getHintsList());
+                if (peer.equals(asked)) {
+                    asked = null;
+                    resume();
+                }
+            }
+        }
+    }
+
+    private void giveUp(@Nullable Route route) {
+        fail(Errors.of(cluster.unavailable(route, lastRefusal)));
+    }
+}

@@ -1,0 +1,144 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Row;
+import dev.meander.geo.Key;
+import dev.meander.geo.Vicinity;
+import dev.meander.protocol.Bookmark;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the nearest N names, each by its nearest copy, and shrinks the circle to the last of them. */
+final class NearestRows implements Results {
+    private final int limit;
+    private final @Nullable Bookmark after;
+    private final Vicinity widest;
+    private Vicinity area;
+    private Key end = Key.FIRST_HOME;
+    private List<Row> rows;
+    /** Rows added since the last cut. */
+    private int uncut;
+
+    private boolean mayRepeat;
+    private boolean full;
+    private @Nullable Set<ItemName> names;
+
+    NearestRows(SearchSpec search, int limit) {
+        this.after = search.criteria.after();
+        this.widest = search.vicinity();
+        this.area = widest;
+        this.limit = limit;
+        this.rows = new ArrayList<>(Math.min(limit, 1024));
+    }
+
+    @Override
+    public void add(List<Chunk> chunks, boolean mayRepeat, boolean alone) {
+        this.mayRepeat |= mayRepeat || !rows.isEmpty();
+        names = null;
+        int before = rows.size();
+        for (Chunk chunk : chunks) {
+            Row.addAll(chunk, area.circle(), rows);
+        }
+        if (after != null) {
+            // Only a server's own nearest N are sure to come after it.
+            double meters = after.distanceMeters(area.circle());
+            rows.subList(before, rows.size())
+                    .removeIf(row -> row.distanceMeters < meters
+                            || (row.distanceMeters == meters && !after.precedesTied(row.key(), row.name())));
+        }
+        uncut += rows.size() - before;
+        // A great limit is filled from many pages, and sorting after each would cost their square.
+        if (rows.size() >= limit && (limit <= Searches.MAX_SERVER_LIMIT || uncut >= limit / 4)) {
+            cut();
+        }
+    }
+
+    @Override
+    public boolean has(ItemName name) {
+        if (names == null) {
+            names = new HashSet<>();
+            for (Row row : rows()) {
+                names.add(row.name());
+            }
+        }
+        return names.contains(name);
+    }
+
+    @Override
+    public Vicinity area() {
+        return area;
+    }
+
+    @Override
+    public Key end() {
+        return end;
+    }
+
+    @Override
+    public boolean keepsRows() {
+        return true;
+    }
+
+    /** Whether N names have been found, so that the circle has shrunk. */
+    boolean isFull() {
+        return full;
+    }
+
+    void clear() {
+        rows.clear();
+        area = widest;
+        end = Key.FIRST_HOME;
+        full = false;
+        uncut = 0;
+        names = null;
+    }
+
+    /** In no particular order. */
+    List<Row> rows() {
+        cut();
+        return rows;
+    }
+
+    private void cut() {
+        if (uncut == 0) {
+            return;
+        }
+        uncut = 0;
+        if (mayRepeat || rows.size() > limit) {
+            rows.sort(Row.CUTTING);
+            Set<ItemName> kept = new HashSet<>();
+            List<Row> nearest = new ArrayList<>();
+            for (int i = 0; i < rows.size() && nearest.size() < limit; i++) {
+                if (kept.add(rows.get(i).name())) {
+                    nearest.add(rows.get(i));
+                }
+            }
+            rows = nearest;
+        }
+        if (rows.size() == limit) {
+            shrink();
+        }
+    }
+
+    private void shrink() {
+        full = true;
+        double farthest = 0;
+        for (Row row : rows) {
+            farthest = Math.max(farthest, row.distanceMeters);
+        }
+        area = area.withRadius(farthest);
+        if (farthest == 0) {
+            // Nothing can be nearer, so of the rest of a pile only earlier keys matter.
+            Key last = Key.FIRST;
+            for (Row row : rows) {
+                last = Key.max(last, row.key());
+            }
+            end = Wire.keyAfter(last);
+        }
+    }
+}

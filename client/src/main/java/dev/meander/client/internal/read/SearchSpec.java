@@ -1,0 +1,135 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
+import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Vicinity;
+import dev.meander.protocol.Areas;
+import dev.meander.protocol.Bookmark;
+import dev.meander.protocol.Filter;
+import dev.meander.wire.QueryRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link dev.meander.client.Search} asks for, already checked. Immutable. */
+public final class SearchSpec {
+    /** Which items of the area count. */
+    public record Criteria(
+            List<String> layers, Filter where, @Nullable Bookmark after) {
+        static final Criteria NONE = new Criteria(List.of(), Filter.ALL, null);
+    }
+
+    public final Area area;
+
+    /** Distances are measured from this circle's centre. It holds all of the area. */
+    public final Circle centre;
+
+    public final Criteria criteria;
+
+    /** 0 for everything. */
+    public final int limit;
+
+    public final boolean sorted;
+    final boolean values;
+    final boolean attributes;
+
+    private SearchSpec(
+            Area area,
+            Circle centre,
+            Criteria criteria,
+            int limit,
+            boolean sorted,
+            boolean values,
+            boolean attributes) {
+        this.area = area;
+        this.centre = centre;
+        this.criteria = criteria;
+        this.limit = limit;
+        this.sorted = sorted;
+        this.values = values;
+        this.attributes = attributes;
+    }
+
+    public static SearchSpec everything(Area area, Circle centre) {
+        return new SearchSpec(area, centre, Criteria.NONE, 0, false, true, true);
+    }
+
+    public SearchSpec nearest(int limit) {
+        return new SearchSpec(area, centre, criteria, limit, true, values, attributes);
+    }
+
+    public SearchSpec sorted() {
+        return new SearchSpec(area, centre, criteria, limit, true, values, attributes);
+    }
+
+    public SearchSpec withoutValues() {
+        return new SearchSpec(area, centre, criteria, limit, sorted, false, attributes);
+    }
+
+    public SearchSpec withoutFields() {
+        return new SearchSpec(area, centre, criteria, limit, sorted, values, false);
+    }
+
+    public SearchSpec layers(List<String> layers) {
+        return with(new Criteria(layers, criteria.where, criteria.after));
+    }
+
+    public SearchSpec after(Bookmark after) {
+        return with(new Criteria(criteria.layers, criteria.where, after));
+    }
+
+    /** Only names and positions. */
+    SearchSpec bare() {
+        return withoutValues().withoutFields();
+    }
+
+    /** The area, with a circle that can shrink. */
+    Vicinity vicinity() {
+        return area instanceof Vicinity near ? near : new ClippedCircle(centre, area);
+    }
+
+    /** All that matches within this distance. */
+    SearchSpec everythingWithin(double radiusMeters) {
+        Vicinity near = vicinity().withRadius(radiusMeters);
+        return new SearchSpec(near, near.circle(), criteria, 0, sorted, values, attributes);
+    }
+
+    public boolean wants(String layer) {
+        return criteria.layers.isEmpty() || criteria.layers.contains(layer);
+    }
+
+    /** The request for this part of the area, but for the limit. */
+    QueryRequest.Builder request(Area part) {
+        QueryRequest.Builder request = QueryRequest.newBuilder()
+                .addAllLayers(criteria.layers)
+                .setWhere(criteria.where.toWire())
+                .setWithoutValues(!values)
+                .setWithoutAttributes(!attributes);
+        return Areas.write(part, criteria.after == null ? request : request.setAfter(criteria.after.toWire()));
+    }
+
+    @Override
+    public String toString() {
+        return (limit > 0 ? "nearest " + limit + " in " : "")
+                + area
+                + (criteria.layers.isEmpty() ? "" : " of " + criteria.layers)
+                + (criteria.where.isEmpty() ? "" : " where " + criteria.where);
+    }
+
+    public SearchSpec around(Circle circle) {
+        Area shape = area instanceof ClippedCircle clipped ? clipped.shape() : area;
+        Area moved = area instanceof Circle
+                ? circle
+                : circle.radiusMeters() >= Geo.MAX_DISTANCE_METERS ? shape : new ClippedCircle(circle, shape);
+        return new SearchSpec(moved, circle, criteria, limit, sorted, values, attributes);
+    }
+
+    public SearchSpec where(Filter where) {
+        return with(new Criteria(criteria.layers, where, criteria.after));
+    }
+
+    private SearchSpec with(Criteria other) {
+        return new SearchSpec(area, centre, other, limit, sorted, values, attributes);
+    }
+}

@@ -1,0 +1,132 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.internal.call.PageQueue;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Row;
+import dev.meander.geo.Geo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** Turns each kind of search into queries, and their rows into what the caller asked for. */
+public final class Searches {
+    static final int MAX_SERVER_LIMIT = 10_000;
+
+    private Searches() {}
+
+    public static void whole(Scope scope, SearchSpec search, Consumer<Found> onFound) {
+        Trace trace = new Trace();
+        if (search.limit > 0) {
+            nearest(scope, trace, search, rows -> onFound.accept(new Found(scope, search, trace, List.of(), rows)));
+            return;
+        }
+        List<Chunk> all = new ArrayList<>(2);
+        Results results = new DistinctRows(scope, search.area) {
+            @Override
+            protected void deliver(List<Chunk> chunks) {
+                all.addAll(chunks);
+            }
+
+            @Override
+            public boolean keepsRows() {
+                return true;
+            }
+        };
+        new Query(scope, trace, search, results, () -> onFound.accept(new Found(scope, search, trace, all, List.of())))
+                .resume();
+    }
+
+    public static void count(Scope scope, SearchSpec search, LongConsumer onCount) {
+        SearchSpec bare = search.bare();
+        if (search.limit > 0) {
+            whole(scope, bare, found -> onCount.accept(found.rows().size()));
+            return;
+        }
+        long[] count = {0};
+        Results results = new DistinctRows(scope, search.area) {
+            @Override
+            protected void deliver(List<Chunk> chunks) {
+                chunks.forEach(chunk -> count[0] += chunk.count);
+            }
+        };
+        new Query(scope, new Trace(), bare, results, () -> onCount.accept(count[0])).resume();
+    }
+
+    /** The last page says how the whole search ran. */
+    public static <T> void stream(Scope scope, SearchSpec search, PageQueue<T> pages, Function<Found, T> toPage) {
+        if (search.sorted) {
+            whole(scope, search, found -> pages.finish(toPage.apply(found)));
+            return;
+        }
+        Trace trace = new Trace();
+        Results results = new DistinctRows(scope, search.area) {
+            @Override
+            protected void deliver(List<Chunk> chunks) {
+                if (!chunks.isEmpty()) {
+                    pages.add(toPage.apply(new Found(scope, search, trace, chunks, List.of())));
+                }
+            }
+
+            @Override
+            int roomForReplies() {
+                return pages.room();
+            }
+        };
+        Query query = new Query(
+                scope,
+                trace,
+                search,
+                results,
+                () -> pages.finish(toPage.apply(new Found(scope, search, trace, List.of(), List.of()))));
+        pages.onRoom(query::resume);
+        query.resume();
+    }
+
+    private static void nearest(Scope scope, Trace trace, SearchSpec search, Consumer<List<Row>> onRows) {
+        Runnable wide = () -> guessThenRead(scope, trace, search, onRows);
+        if (search.limit > MAX_SERVER_LIMIT) {
+            wide.run();
+        } else {
+            NearestRows rows = new NearestRows(search, search.limit);
+            DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onRows);
+            new NearestQuery(scope, trace, search, rows, () -> onRows.accept(rows.rows()), wide, sparse).resume();
+        }
+    }
+
+    /** For a nearest N that does not fit one reply: a smaller search without values shows how dense the ground is. */
+    private static void guessThenRead(Scope scope, Trace trace, SearchSpec search, Consumer<List<Row>> onRows) {
+        int probed = Math.min(search.limit, MAX_SERVER_LIMIT);
+        nearest(scope, trace, search.bare().nearest(probed), rows -> {
+            double farthest =
+                    rows.stream().mapToDouble(row -> row.distanceMeters).max().orElse(0);
+            double guess = rows.size() < probed
+                    ? search.centre.radiusMeters()
+                    : farthest * 1.05 * Math.sqrt((double) search.limit / probed);
+            readWithin(scope, trace, search, guess, onRows);
+        });
+    }
+
+    /** Pages through all within the radius and keeps the nearest N; widens it if it held fewer. */
+    private static void readWithin(
+            Scope scope, Trace trace, SearchSpec search, double radiusMeters, Consumer<List<Row>> onRows) {
+        double widest = search.centre.radiusMeters();
+        double radius = radiusMeters >= Math.min(widest, Geo.MAX_DISTANCE_METERS) ? widest : radiusMeters;
+        SearchSpec within = search.everythingWithin(radius);
+        NearestRows rows = new NearestRows(within, search.limit);
+        new Query(scope, trace, within, rows, () -> {
+                    if (rows.rows().size() == search.limit || radius == widest) {
+                        onRows.accept(rows.rows());
+                    } else {
+                        // Each round reads the last one's ground again, so where little is found they had better be
+                        // few.
+                        double growth = rows.rows().size() < search.limit / 4.0 ? 4 : 2;
+                        readWithin(scope, trace, search, Math.max(1, growth * radius), onRows);
+                    }
+                })
+                .resume();
+    }
+}

@@ -1,0 +1,68 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.Explain;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.geo.Area;
+import dev.meander.protocol.ClusterMap.Route;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a search has done so far. Cheap to keep and to snapshot, since few callers ever ask. */
+final class Trace {
+    public record Visit(Route route, @Nullable Visit earlier) {}
+
+    public record Snapshot(List<Peer> servers, @Nullable Visit last, int requests, int hedges, int chases) {
+        public Explain explain(Area area) {
+            List<Route> routes = new ArrayList<>();
+            for (Visit visit = last; visit != null; visit = visit.earlier) {
+                routes.add(visit.route);
+            }
+            List<Long> ranges = routes.stream()
+                    .distinct()
+                    .filter(route -> area.meets(route.span()))
+                    .sorted(Comparator.comparing(route -> route.span().start()))
+                    .map(route -> route.range().getId())
+                    .distinct()
+                    .toList();
+            List<String> names = servers.stream().map(Peer::name).toList();
+            return new Explain(ranges, names, area.covering(), requests, hedges, chases);
+        }
+    }
+
+    private List<Peer> servers = List.of();
+    private @Nullable Visit last;
+    private int requests;
+    private int hedges;
+    private int chases;
+
+    List<Peer> servers() {
+        return servers;
+    }
+
+    void asked(Peer peer, boolean hedge) {
+        requests++;
+        hedges += hedge ? 1 : 0;
+        if (servers.isEmpty()) {
+            servers = List.of(peer);
+        } else if (!servers.contains(peer)) {
+            servers = new ArrayList<>(servers);
+            servers.add(peer);
+        }
+    }
+
+    void visited(Route route) {
+        if (last == null || last.route.position() != route.position()) {
+            last = new Visit(route, last);
+        }
+    }
+
+    void chased() {
+        chases++;
+    }
+
+    Snapshot snapshot() {
+        return new Snapshot(servers, last, requests, hedges, chases);
+    }
+}

@@ -1,0 +1,2 @@
+/** Searches, gets, counts and exports. */
+package dev.meander.client.internal.read;

@@ -1,0 +1,100 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.RangeHint;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as one client sees it: everything that its calls share. */
+public final class Cluster {
+    public final Loop loop;
+    public final Calls calls;
+    public final ClusterMap map = new ClusterMap(0);
+    public final Alarms alarms;
+    public final Peers peers;
+    public final KeepAlive keepAlive;
+    public final Replicas replicas;
+    public final MapFeed feed;
+    public final Outages outages;
+    public final Throttle throttle;
+    public final HedgeDelay hedgeDelay;
+    public final HedgeBudget hedges = new HedgeBudget();
+
+    public Cluster(Loop loop, Network network, List<String> seeds) {
+        this.loop = loop;
+        calls = new Calls(loop, network);
+        alarms = new Alarms(loop);
+        hedgeDelay = new HedgeDelay(loop);
+        outages = new Outages(loop, map);
+        throttle = new Throttle(loop);
+        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay);
+        keepAlive = new KeepAlive(loop, peers);
+        replicas = new Replicas(loop, peers);
+        feed = new MapFeed(loop, calls, map, peers, seeds);
+    }
+
+    public void start() {
+        feed.start();
+    }
+
+    public void close() {
+        feed.close();
+        keepAlive.close();
+        calls.close();
+        peers.close();
+    }
+
+    /** Takes in what a server said in place of an answer. */
+    public void misrouted(List<RangeHint> hints) {
+        hints.forEach(map::learn);
+        feed.refresh();
+    }
+
+    /** Why nothing could be done for this route, or for a key that has none. {@code last} is a server's last word. */
+    public Failure unavailable(@Nullable Route route, String last) {
+        if (route == null) {
+            Failure failure = feed.failure();
+            if (failure == null) {
+                return Wire.failure(Failure.Code.UNAVAILABLE, "no range is known for this key yet: is the cluster up?");
+            }
+            return failure.getCode() == Failure.Code.UNAUTHORIZED
+                    ? failure
+                    : Wire.failure(Failure.Code.UNAVAILABLE, "cannot reach the cluster: " + failure.getMessage());
+        }
+        StringJoiner replicas = new StringJoiner(", ");
+        for (long replica : route.range().getMembers().getVotersList()) {
+            Peer peer = peers.ofReplica(replica);
+            if (peer != null) {
+                replicas.add(
+                        peer.isReplaced()
+                                ? "the old disk of " + peer.name()
+                                : peer.name() + (peer.isDown(loop.nanos()) ? " is not answering" : ""));
+            }
+        }
+        String kind = RangeKind.of(route.range()).name().toLowerCase(Locale.ROOT);
+        return Wire.failure(
+                Failure.Code.UNAVAILABLE,
+                kind + " range " + route.range().getId() + " is unavailable; it needs a majority of its replicas ("
+                        + replicas + ")" + (last.isEmpty() ? "" : ": " + last));
+    }
+
+    /** Notes that no replica of the route could be used just now. True when waiting longer is pointless. */
+    public boolean isHopeless(@Nullable Route route) {
+        feed.refresh();
+        if (route != null) {
+            return outages.failed(route.span());
+        }
+        Failure failure = feed.failure();
+        return failure != null && (failure.getCode() == Failure.Code.UNAUTHORIZED || outages.failed(Span.ALL));
+    }
+}

@@ -1,0 +1,102 @@
+package dev.meander.client.internal.routing;
+
+/**
+ * Judges one link to a server by its <em>silence</em>: the time for which it has owed a reply to a read or a ping, and sent not a
+ * byte. The size of an answer plays no part in that. Every choice of a server, hedge and recall of a write goes by this
+ * verdict. Times are the loop's nanoseconds.
+ */
+final class FailureDetector {
+    static final long NEVER = Long.MIN_VALUE / 2;
+    /** From this silence on, a server's reads go to another replica whatever that costs. */
+    static final long STALLED_NANOS = 200_000_000;
+
+    /** From this silence on, it is taken to be dead or frozen, and is sent only pings. */
+    private static final long DOWN_NANOS = 500_000_000;
+    /** Well under the 5 s from which writes to a lost range must be refused rather than left in doubt. */
+    private static final long FRESH_NANOS = 1_500_000_000;
+
+    private static final long MIN_PING_GAP_NANOS = 5_000_000;
+
+    private long heardNanos = NEVER;
+    /** Its last call failed in transit, and nothing has been heard since. */
+    private boolean failed;
+
+    private int owed;
+    private long owedSinceNanos;
+    /** When the latest of the reads that it has answered was sent. */
+    private long answeredSentNanos = NEVER;
+
+    private long pingedNanos = NEVER;
+    private boolean pinging;
+
+    FailureDetector(boolean down) {
+        failed = down;
+    }
+
+    void owe(long now) {
+        if (owed++ == 0) {
+            owedSinceNanos = now;
+        }
+    }
+
+    void settle() {
+        owed--;
+    }
+
+    /** The reads and pings in flight. */
+    int owed() {
+        return owed;
+    }
+
+    /** A reply has come, or some bytes of one. */
+    void heard(long atNanos) {
+        failed = false;
+        heardNanos = Math.max(heardNanos, atNanos);
+    }
+
+    void answeredRead(long sentNanos) {
+        answeredSentNanos = Math.max(answeredSentNanos, sentNanos);
+    }
+
+    /** A call has failed in transit. One that only ran out of time says little against a server that is answering. */
+    void lost(boolean unsent, long now) {
+        failed |= unsent || now - heardNanos > DOWN_NANOS;
+    }
+
+    long heardNanos() {
+        return heardNanos;
+    }
+
+    long silenceNanos(long now) {
+        return owed == 0 ? 0 : now - Math.max(owedSinceNanos, heardNanos);
+    }
+
+    /** Whether it has answered a read that was sent after this time. */
+    boolean hasOvertaken(long sentNanos) {
+        return answeredSentNanos > sentNanos;
+    }
+
+    boolean isDown(long now) {
+        return failed || silenceNanos(now) > DOWN_NANOS;
+    }
+
+    boolean isFresh(long now) {
+        return now - heardNanos < FRESH_NANOS;
+    }
+
+    /** If true, a ping must follow, and then {@link #pingEnded}. The slower the server, the rarer they are. */
+    boolean startsPing(long expectedNanos, long now) {
+        long gap =
+                failed ? STALLED_NANOS / 2 : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos));
+        if (pinging || now - pingedNanos < gap) {
+            return false;
+        }
+        pinging = true;
+        pingedNanos = now;
+        return true;
+    }
+
+    void pingEnded() {
+        pinging = false;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.wire.Members;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One round of looking for a home's leader: the one that the map names, then each other voter. A leader that this client cannot reach is asked through a server that can. */
+public final class LeaderSearch {
+    private final Peers peers;
+    private final List<Peer> tried = new ArrayList<>(0);
+    private long term;
+    private boolean leaderDown;
+
+    public LeaderSearch(Peers peers) {
+        this.peers = peers;
+    }
+
+    /** The server to ask, or null when all have been tried or are down. */
+    public @Nullable Peer next(Route route, long now) {
+        Members members = route.range().getMembers();
+        Peer next = null;
+        int voters = members.getVotersCount();
+        for (int i = 0; i < voters + members.getOldVotersCount(); i++) {
+            Peer peer = peers.ofReplica(i < voters ? members.getVoters(i) : members.getOldVoters(i - voters));
+            if (peer == null) {
+                continue;
+            }
+            boolean leads = peer.server.getId() == route.hint().getLeader();
+            if (leads && peer.isDown(now)) {
+                peer = around(peer, members, now);
+                leaderDown = peer.isDown(now);
+            }
+            if (leads && route.hint().getTerm() > term) {
+                term = route.hint().getTerm();
+                tried.remove(peer);
+            }
+            if (peer.isDown(now)) {
+                peers.probe(peer);
+            } else if (!tried.contains(peer) && (leads || next == null)) {
+                next = peer;
+            }
+        }
+        return next;
+    }
+
+    /** The server gets another chance in this round only if a newer term than the route's names it. */
+    public void refusedBy(Peer peer, Route route) {
+        term = Math.max(term, route.hint().getTerm());
+        if (!tried.contains(peer)) {
+            tried.add(peer);
+        }
+    }
+
+    /** Whether the leader was passed over, to which a detour may yet be found. */
+    public boolean missedLeader() {
+        return leaderDown;
+    }
+
+    public void restart() {
+        tried.clear();
+    }
+
+    /** A detour to the leader that works, or else the leader as it is. One that has died answers by no detour. */
+    private Peer around(Peer leader, Members members, long now) {
+        peers.probe(leader);
+        List<Peer> relays = new ArrayList<>();
+        for (long voter : members.getVotersList()) {
+            Peer peer = peers.ofReplica(voter);
+            if (peer != null && !peer.isDown(now)) {
+                relays.add(peer);
+            }
+        }
+        for (Peer detour : leader.detours.values()) {
+            if (!detour.isDown(now)) {
+                return detour;
+            }
+        }
+        Peer other = peers.lastHeard();
+        if (relays.isEmpty() && other != null && !other.isDown(now)) {
+            relays.add(other);
+        }
+        relays.forEach(relay -> peers.probe(leader.through(relay)));
+        return leader;
+    }
+}

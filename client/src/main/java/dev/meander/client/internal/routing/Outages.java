@@ -1,0 +1,76 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Loop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The ranges that no replica has served for a while. The first calls to meet an outage wait for an election; once that
+ * hope has passed, later ones fail after one try of each replica, so that they do not crowd out calls to other ranges.
+ */
+public final class Outages {
+    private static final long FORGET_NANOS = 2_000_000_000L;
+    private static final int MAX_OUTAGES = 256;
+
+    private final class Outage {
+        final RetryBudget rounds = new RetryBudget(loop);
+        long sinceNanos;
+        long lastNanos;
+    }
+
+    private final Map<Span, Outage> outages = new LinkedHashMap<>();
+    private final Loop loop;
+    private final ClusterMap map;
+
+    Outages(Loop loop, ClusterMap map) {
+        this.map = map;
+        this.loop = loop;
+    }
+
+    /** Notes that every replica of this span has just been tried in vain. True when it is time to give up. */
+    boolean failed(Span span) {
+        long now = loop.nanos();
+        Outage outage = outages.get(span);
+        if (outage == null || now - outage.lastNanos > FORGET_NANOS) {
+            if (outage == null && outages.size() >= MAX_OUTAGES) {
+                return false;
+            }
+            outage = new Outage();
+            outage.sinceNanos = now;
+            outages.put(span, outage);
+        }
+        outage.lastNanos = now;
+        return now - outage.sinceNanos >= map.failover().stallNanos();
+    }
+
+    /**
+     * Whether a read that has been refused may go round the replicas. While the span is out only a few may, or each
+     * waiting read would be dozens of requests to servers that may have lost their leases to overload.
+     */
+    public boolean mayTry(Span span) {
+        Outage outage = outages.get(span);
+        return outage == null || outage.rounds.spend();
+    }
+
+    public void served(Span span) {
+        if (!outages.isEmpty()) {
+            forget(outage -> outage.overlaps(span));
+        }
+    }
+
+    public void served(Key key) {
+        if (!outages.isEmpty()) {
+            forget(outage -> outage.contains(key));
+        }
+    }
+
+    private void forget(Predicate<Span> over) {
+        long now = loop.nanos();
+        outages.entrySet()
+                .removeIf(entry -> over.test(entry.getKey()) || now - entry.getValue().lastNanos > FORGET_NANOS);
+    }
+}

@@ -1,0 +1,219 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Relayed;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
+import dev.meander.wire.Server;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Calls to servers, and what their replies teach: who is healthy, and the version clock. */
+public final class Peers {
+    private static final long PING_TIMEOUT_NANOS = 3_000_000_000L;
+    /** An answer up to this size takes about as long as any other. */
+    private static final int SMALL_REPLY_BYTES = 64 << 10;
+
+    private static final long BUSY_NANOS = 10_000_000;
+    private static final long MIN_SLOW_NANOS = 2_000_000;
+
+    public final Stamps stamps;
+
+    /** How far the cluster's time is ahead of the loop's. */
+    private long timeAheadMillis;
+
+    private final Loop loop;
+    private final Calls calls;
+    /** Reads and pings have links of their own, which a server gives to its query threads. */
+    private final Calls reads;
+
+    private final HedgeDelay hedgeDelay;
+    private final Map<Long, Peer> byNode = new HashMap<>();
+    private @Nullable Peer lastHeard;
+
+    private volatile boolean busyLink;
+    private long busyUntilNanos;
+
+    Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay) {
+        this.loop = loop;
+        this.stamps = new Stamps(loop);
+        this.calls = calls;
+        this.reads = reads;
+        this.hedgeDelay = hedgeDelay;
+    }
+
+    /** For a call that may rightly take long. */
+    public void call(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        send(peer, calls, request, timeoutNanos, reply -> {
+            heard(peer, peer.callDetector, reply, loop.nanos());
+            onReply.accept(reply);
+        });
+    }
+
+    /** For a call that a healthy server answers at once. If {@code timed}, its delay says how fast the server is. */
+    public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
+        long sent = loop.nanos();
+        peer.detector.owe(sent);
+        peer.stampedNanos = sent;
+        request.setNanos(sent).setMachine(loop.machine());
+        if (timed && !request.hasPing() && peer.gathered++ == 0) {
+            loop.execute(() -> peer.gathered = 0);
+        }
+        reads.setCluster(calls.cluster());
+        send(peer, reads, request, timeoutNanos, reply -> {
+            long now = loop.nanos();
+            peer.detector.settle();
+            if (!isLost(reply) && peer.relay == null) {
+                peer.observeClock(reply, now);
+            }
+            heard(peer, peer.detector, reply, now);
+            if (reply.hasQueryReply() || reply.hasFetchReply()) {
+                peer.detector.answeredRead(sent);
+            }
+            if (reply.getQueryReply().getLinkIsBusy()) {
+                busyUntilNanos = now + BUSY_NANOS;
+            }
+            if (busyLink != now < busyUntilNanos) {
+                busyLink = now < busyUntilNanos;
+            }
+            if (timed && isSmallAnswer(reply)) {
+                peer.observe(now - sent, slowNanos(), now);
+            }
+            onReply.accept(reply);
+        });
+    }
+
+    /** Whether a server has just said that another link would get a thread of its own. From any thread. */
+    public boolean hasBusyLink() {
+        return busyLink;
+    }
+
+    /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */
+    public void cancel(Peer peer, long call) {
+        reads.send(peer.server.getAddress(), Message.newBuilder().setCancel(call));
+    }
+
+    /** Whether the reply's delay says how fast its server is. */
+    public static boolean isSmallAnswer(Message reply) {
+        return !reply.hasFailure() && reply.getSerializedSize() <= SMALL_REPLY_BYTES;
+    }
+
+    /** Counts as heard the bytes of a large reply that is still coming. To be called before a silence is acted on. */
+    public void listen(Peer peer, long now) {
+        long quiet = reads.quietNanos(peer.server.getAddress());
+        if (peer.relay == null && quiet < peer.silenceNanos(now)) {
+            peer.detector.heard(now - quiet);
+        }
+    }
+
+    /** Whether the server has answered a read that was sent after this time. */
+    public static boolean hasOvertaken(Peer peer, long sentNanos) {
+        return peer.detector.hasOvertaken(sentNanos);
+    }
+
+    /** Whether the request or its reply was lost on the way, so that the failure is not the server's word. */
+    public static boolean isLost(Message reply) {
+        return reply.getCall() == 0 && reply.hasFailure();
+    }
+
+    /** A server turns away a wrong token by closing the link, which waiting will not cure. */
+    public static Failure failureOf(Message reply) {
+        return Wire.failureOf(reply);
+    }
+
+    /** Pings the server, unless a ping is under way or one was sent just now. */
+    public void probe(Peer peer) {
+        long now = loop.nanos();
+        if (peer.detector.startsPing(peer.expectedNanos(now), now)) {
+            ping(peer, reply -> peer.detector.pingEnded());
+        }
+        if (peer.callDetector.isDown(now)) {
+            watch(peer);
+        }
+    }
+
+    void ping(Peer peer, Consumer<Message> onReply) {
+        read(peer, Message.newBuilder().setPing(Ping.getDefaultInstance()), PING_TIMEOUT_NANOS, true, onReply);
+    }
+
+    Stream<Peer> all() {
+        return byNode.values().stream();
+    }
+
+    /** Called while a slow {@link #call} is in flight, to tell a server that is at work from one that has frozen. */
+    public void watch(Peer peer) {
+        FailureDetector detector = peer.callDetector;
+        long now = loop.nanos();
+        if (now - detector.heardNanos() > FailureDetector.STALLED_NANOS && detector.startsPing(0, now)) {
+            detector.owe(now);
+            call(peer, Message.newBuilder().setPing(Ping.getDefaultInstance()), PING_TIMEOUT_NANOS, reply -> {
+                detector.settle();
+                detector.pingEnded();
+            });
+        }
+    }
+
+    /** The silence, or the usual delay, past which a server is kept out of use and its reads are hedged. */
+    public long slowNanos() {
+        return Math.max(MIN_SLOW_NANOS, 2 * hedgeDelay.nanos());
+    }
+
+    /** Null if the map does not know the server, or it has gone for good. */
+    @Nullable
+    Peer ofReplica(long replica) {
+        return byNode.get(Ids.nodeOf(replica));
+    }
+
+    /** The server that answered last, if any has. */
+    @Nullable
+    Peer lastHeard() {
+        return lastHeard;
+    }
+
+    void close() {
+        reads.close();
+    }
+
+    void learn(Server server) {
+        if (server.getState() == Server.State.GONE) {
+            byNode.remove(server.getId());
+        } else {
+            byNode.computeIfAbsent(server.getId(), id -> new Peer(server)).server = server;
+        }
+    }
+
+    private void send(Peer peer, Calls direct, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        if (peer.relay == null) {
+            direct.call(peer.server.getAddress(), request, timeoutNanos, onReply);
+        } else {
+            Relayed.call(calls, peer.relay.server.getAddress(), peer.server.getId(), request, timeoutNanos, onReply);
+        }
+    }
+
+    /** The time by which items expire, as the last reply to a read told it. */
+    public long timeMillis() {
+        return loop.nanos() / 1_000_000 + timeAheadMillis;
+    }
+
+    private void heard(Peer peer, FailureDetector detector, Message reply, long now) {
+        if (isLost(reply)) {
+            detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
+            return;
+        }
+        detector.heard(now);
+        lastHeard = peer.relay == null ? peer : lastHeard;
+        if (reply.getTimeMs() != 0) {
+            timeAheadMillis = reply.getTimeMs() - now / 1_000_000;
+        }
+        if (reply.getClock() != 0) {
+            stamps.heard(reply.getClock(), now);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Loop;
+import dev.meander.wire.Members;
+import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the servers for a read of the ground: healthy first, then few, then lightly loaded. */
+public final class Replicas {
+    /** Some work for one range. */
+    public interface Routed {
+        Route route();
+    }
+
+    public record Share<T>(Peer peer, List<T> work) {}
+
+    /** {@code stranded} is the work for which every replica is ruled out. */
+    public record Plan<T>(List<Share<T>> shares, List<T> stranded) {}
+
+    /** Best first. A replica that is no reader cannot answer if the map is right, but can correct it if not. */
+    private enum Rank {
+        READER,
+        /** On this machine, where each read costs a round trip to its leader anyway. */
+        READER_BESIDE,
+        SLOW_READER,
+        OTHER
+    }
+
+    /** Reads that share a write also share the server's wake-up and its reply's write. More would only queue. */
+    private static final int MAX_GATHERED = 32;
+
+    private final Loop loop;
+    private final Peers peers;
+
+    Replicas(Loop loop, Peers peers) {
+        this.loop = loop;
+        this.peers = peers;
+    }
+
+    /** Greedy set cover. Among servers that hold equally much, one in {@code preferred} wins. */
+    public <T extends Routed> Plan<T> plan(List<T> work, Predicate<Peer> usable, List<Peer> preferred) {
+        if (work.size() == 1) {
+            Peer peer = best(work.get(0).route(), List.of(), usable, preferred);
+            return peer == null ? new Plan<>(List.of(), work) : new Plan<>(List.of(new Share<>(peer, work)), List.of());
+        }
+        long now = loop.nanos();
+        List<T> stranded = new ArrayList<>();
+        List<List<Peer>> holders = new ArrayList<>(work.size());
+        Map<Peer, int[]> counts = new LinkedHashMap<>();
+        for (T part : work) {
+            List<Peer> candidates = candidates(part.route().range(), usable, preferred, now);
+            holders.add(candidates);
+            candidates.forEach(peer -> counts.computeIfAbsent(peer, key -> new int[1])[0]++);
+            if (candidates.isEmpty()) {
+                stranded.add(part);
+            }
+        }
+        List<Share<T>> shares = new ArrayList<>();
+        for (int left = work.size() - stranded.size(); left > 0; ) {
+            Choice choice = new Choice(preferred, now);
+            counts.forEach((peer, count) -> choice.offer(peer, count[0]));
+            Peer peer = Objects.requireNonNull(choice.peer);
+            List<T> taken = new ArrayList<>();
+            for (int i = 0; i < work.size(); i++) {
+                if (holders.get(i).contains(peer)) {
+                    taken.add(work.get(i));
+                    holders.set(i, List.of()).forEach(other -> Objects.requireNonNull(counts.get(other))[0]--);
+                }
+            }
+            shares.add(new Share<>(peer, taken));
+            left -= taken.size();
+        }
+        return new Plan<>(shares, stranded);
+    }
+
+    /** The server for this route that also holds the most of the routes {@code around} it. */
+    public @Nullable Peer best(
+            Route route, List<? extends Routed> around, Predicate<Peer> usable, List<Peer> preferred) {
+        long now = loop.nanos();
+        Choice choice = new Choice(preferred, now);
+        for (Peer peer : candidates(route.range(), usable, preferred, now)) {
+            int held = 1;
+            for (Routed other : around) {
+                held += isReader(other.route().range(), peer) ? 1 : 0;
+            }
+            choice.offer(peer, held);
+        }
+        return choice.peer;
+    }
+
+    /** Whether a replica other than {@code late} has been silent for much less than a read has waited there. */
+    public boolean hasQuicker(Route route, Peer late, long waitedNanos) {
+        long now = loop.nanos();
+        for (long voter : route.range().getMembers().getVotersList()) {
+            Peer peer = peers.ofReplica(voter);
+            if (peer != null && !peer.equals(late) && !peer.isDown(now) && peer.silenceNanos(now) < waitedNanos / 2) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isReader(RangeDescriptor range, Peer peer) {
+        for (int i = 0; i < range.getReadersCount(); i++) {
+            if (Ids.nodeOf(range.getReaders(i)) == peer.server.getId()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The usable replicas of the best rank that has any. */
+    private List<Peer> candidates(RangeDescriptor range, Predicate<Peer> usable, List<Peer> preferred, long now) {
+        Members members = range.getMembers();
+        List<Peer> best = new ArrayList<>(3);
+        Rank bestRank = Rank.OTHER;
+        int voters = members.getVotersCount();
+        for (int i = 0; i < voters + members.getOldVotersCount(); i++) {
+            Peer peer = peers.ofReplica(i < voters ? members.getVoters(i) : members.getOldVoters(i - voters));
+            if (peer == null || best.contains(peer)) {
+                continue;
+            }
+            boolean down = peer.isDown(now);
+            boolean slow = peer.expectedNanos(now) > peers.slowNanos();
+            if (down || slow) {
+                peers.listen(peer, now);
+                down = peer.isDown(now);
+                // A server that a read is already using is given up only for its silence, not for its usual delay.
+                slow = (preferred.contains(peer) ? peer.silenceNanos(now) : peer.expectedNanos(now))
+                        > peers.slowNanos();
+                // A suspect is probed only when a read wanted it, so an idle client sends nothing.
+                peers.probe(peer);
+            }
+            if (down || !usable.test(peer)) {
+                continue;
+            }
+            Rank rank = !isReader(range, peer)
+                    ? Rank.OTHER
+                    : slow ? Rank.SLOW_READER : peer.isBeside() ? Rank.READER_BESIDE : Rank.READER;
+            if (rank.compareTo(bestRank) < 0) {
+                best.clear();
+                bestRank = rank;
+            }
+            if (rank == bestRank) {
+                best.add(peer);
+            }
+        }
+        return best;
+    }
+
+    private final class Choice {
+        private final List<Peer> preferred;
+        private final long now;
+        private @Nullable Peer peer;
+        private int held;
+        private double cost;
+
+        Choice(List<Peer> preferred, long now) {
+            this.preferred = preferred;
+            this.now = now;
+        }
+
+        void offer(Peer other, int otherHeld) {
+            if (otherHeld == 0 || otherHeld < held) {
+                return;
+            }
+            // The random factor keeps clients that see the same loads from all choosing the same server.
+            double otherCost = preferred.contains(other)
+                    ? 0
+                    : other.gathered > 0 && other.gathered < MAX_GATHERED
+                            ? 1
+                            : other.cost(now) * (1 + loop.random().nextDouble());
+            if (otherHeld > held || otherCost < cost) {
+                peer = other;
+                held = otherHeld;
+                cost = otherCost;
+            }
+        }
+    }
+}

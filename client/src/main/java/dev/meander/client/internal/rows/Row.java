@@ -1,0 +1,108 @@
+package dev.meander.client.internal.rows;
+
+import dev.meander.geo.Circle;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.protocol.Bookmark;
+import dev.meander.protocol.ItemName;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One item of a chunk with its distance, for sorting. */
+public final class Row {
+    /** The memory that sorting takes for each row. */
+    public static final int BYTES = 56;
+
+    /** How an answer is listed. */
+    private static final Comparator<Row> LISTING = (a, b) ->
+            a.distanceMeters != b.distanceMeters ? Double.compare(a.distanceMeters, b.distanceMeters) : byName(a, b);
+
+    /** How a limit cuts: as the servers cut, who read a pile in the order of its keys. */
+    public static final Comparator<Row> CUTTING = (a, b) -> {
+        if (a.distanceMeters != b.distanceMeters) {
+            return Double.compare(a.distanceMeters, b.distanceMeters);
+        }
+        int byKey = a.key().compareTo(b.key());
+        return byKey != 0 ? byKey : byName(a, b);
+    };
+
+    public final Chunk chunk;
+    public final int row;
+    public final int tailAt;
+    public final int valueAt;
+    public final double distanceMeters;
+    private byte @Nullable [] id;
+    private @Nullable ItemName name;
+    private @Nullable Key key;
+
+    private Row(Chunk chunk, int row, int tailAt, int valueAt, double distanceMeters) {
+        this.chunk = chunk;
+        this.row = row;
+        this.tailAt = tailAt;
+        this.valueAt = valueAt;
+        this.distanceMeters = distanceMeters;
+    }
+
+    public static void addAll(Chunk chunk, Circle centre, List<Row> into) {
+        int tailAt = chunk.tailsAt;
+        int valueAt = chunk.valuesAt;
+        for (int row = 0; row < chunk.count; row++) {
+            into.add(new Row(chunk, row, tailAt, valueAt, centre.distanceMeters(chunk.lat(row), chunk.lon(row))));
+            tailAt += chunk.tailBytes(row);
+            valueAt += chunk.valueBytes(row);
+        }
+    }
+
+    /**
+     * The rows in the order of an answer. Sorting longs is several times faster, and leaves only near ties to compare.
+     */
+    public static List<Row> listed(List<Row> rows) {
+        long indexMask = -1L >>> Long.numberOfLeadingZeros(rows.size() | 1);
+        long[] keys = new long[rows.size()];
+        Arrays.setAll(keys, i -> (Double.doubleToRawLongBits(rows.get(i).distanceMeters + 0.0) & ~indexMask) | i);
+        Arrays.sort(keys);
+        Row[] sorted = new Row[keys.length];
+        for (int from = 0, to = 0; from < keys.length; from = to) {
+            for (; to < keys.length && (keys[to] ^ keys[from]) <= indexMask; to++) {
+                sorted[to] = rows.get((int) (keys[to] & indexMask));
+            }
+            if (to - from > 1) {
+                Arrays.sort(sorted, from, to, LISTING);
+            }
+        }
+        return Arrays.asList(sorted);
+    }
+
+    public Bookmark bookmark() {
+        return new Bookmark(chunk.lat(row), chunk.lon(row), name());
+    }
+
+    public ItemName name() {
+        if (name == null) {
+            name = ItemName.of(chunk.layerBytes(), id());
+        }
+        return name;
+    }
+
+    public Key key() {
+        if (key == null) {
+            key = name().groundKey(Geo.cell(chunk.lat(row), chunk.lon(row)));
+        }
+        return key;
+    }
+
+    private byte[] id() {
+        if (id == null) {
+            id = chunk.id(row, tailAt);
+        }
+        return id;
+    }
+
+    private static int byName(Row a, Row b) {
+        return a.chunk.layer.equals(b.chunk.layer)
+                ? Arrays.compareUnsigned(a.id(), b.id())
+                : Arrays.compareUnsigned(a.chunk.layerBytes(), b.chunk.layerBytes());
+    }
+}

@@ -1,0 +1,166 @@
+package dev.meander.client.internal.write;
+
+import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.LeaderSearch;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.wire.Failure;
+import dev.meander.wire.WriteResult;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Queues writes by home range, finds each home's leader once for all of them, and hands them to the sender. */
+final class Lanes {
+    private static final long ROUND_GAP_NANOS = 50_000_000;
+    private static final long SCOUT_GAP_NANOS = 25_000_000;
+    /** After this long without a write, a lane's refusals say nothing about who leads now. */
+    private static final long STALE_ROUND_NANOS = 1_000_000_000;
+
+    private static final int MAX_IDLE_LANES = 16_384;
+
+    /** Takes back the writes that leave a lane unsent. */
+    interface Owner {
+        /** To be looked at again now. */
+        void reconsider(PendingWrite pending);
+
+        /** To be looked at again in a while. */
+        void delay(PendingWrite pending);
+
+        void refuse(PendingWrite pending, Failure failure);
+
+        /** Whether the server has just been heard from. If not, the lanes are drained again soon. */
+        boolean isFresh(Peer peer, long now);
+    }
+
+    private final class Lane {
+        final WriteQueue queue = new WriteQueue();
+        final LeaderSearch search = new LeaderSearch(cluster.peers);
+        Route route;
+        long notBeforeNanos;
+        long filedNanos;
+        /** Its leader fell silent or was not found, so single writes look for one: all of them would swamp the replicas. */
+        boolean leaderless;
+
+        Lane(Route route) {
+            this.route = route;
+        }
+    }
+
+    private final Cluster cluster;
+    private final WriteSender sender;
+    private final Owner owner;
+    private final Map<Long, Lane> lanes = new LinkedHashMap<>();
+    private final Set<Lane> waiting = new LinkedHashSet<>();
+
+    Lanes(Cluster cluster, WriteSender sender, Owner owner) {
+        this.cluster = cluster;
+        this.sender = sender;
+        this.owner = owner;
+    }
+
+    void add(PendingWrite pending, Route route, long now) {
+        Lane lane = lane(route);
+        if (pending.stamp == 0 && now - lane.filedNanos > STALE_ROUND_NANOS) {
+            lane.search.restart();
+        }
+        lane.filedNanos = now;
+        lane.leaderless |= pending.heldBy != null && pending.heldBy.isDown(now);
+        if (lane.queue.isEmpty()) {
+            waiting.add(lane);
+        }
+        lane.queue.add(pending);
+    }
+
+    LeaderSearch search(Route route) {
+        return lane(route).search;
+    }
+
+    void drain(long now) {
+        waiting.removeIf(lane -> drain(lane, now));
+    }
+
+    void returnLate(long now) {
+        waiting.forEach(lane -> lane.queue.takeLate(now, owner::reconsider));
+    }
+
+    void returnAll() {
+        waiting.forEach(lane -> lane.queue.takeAll(owner::reconsider));
+    }
+
+    /** Only while no write is in progress. */
+    void trim() {
+        if (lanes.size() > MAX_IDLE_LANES) {
+            lanes.clear();
+        }
+    }
+
+    /** A lane that waits for its single write goes on at once. */
+    void scouted(PendingWrite pending, WriteResult result) {
+        pending.scout = false;
+        Route route = cluster.map.route(pending.homeKey());
+        Lane lane = route == null ? null : lanes.get(route.range().getId());
+        if (lane != null && lane.leaderless) {
+            lane.leaderless = result.getFailure().getCode() == Failure.Code.MISROUTED;
+            lane.notBeforeNanos = 0;
+        }
+    }
+
+    private Lane lane(Route route) {
+        Lane lane = lanes.get(route.range().getId());
+        if (lane == null) {
+            lane = new Lane(route);
+            lanes.put(route.range().getId(), lane);
+        }
+        lane.route = route;
+        return lane;
+    }
+
+    /** True when the lane is left empty. */
+    private boolean drain(Lane lane, long now) {
+        if (lane.queue.isEmpty() || now < lane.notBeforeNanos) {
+            return lane.queue.isEmpty();
+        }
+        Route route = cluster.map.route(lane.queue.first().homeKey());
+        if (route == null || route.range().getId() != lane.route.range().getId()) {
+            lane.queue.takeAll(owner::reconsider);
+            return true;
+        }
+        lane.route = route;
+        Peer peer = lane.search.next(route, now);
+        if (peer == null) {
+            endRound(lane, now);
+        } else if (owner.isFresh(peer, now)) {
+            for (; !lane.queue.isEmpty(); lane.queue.remove()) {
+                PendingWrite pending = lane.queue.first();
+                if (pending.done
+                        || pending.deadlineNanos <= now
+                        || !route.span().contains(pending.homeKey())) {
+                    owner.reconsider(pending);
+                } else if (peer.equals(pending.heldBy)) {
+                    owner.delay(pending);
+                } else if (!sender.offer(peer, pending)) {
+                    break;
+                } else if (lane.leaderless) {
+                    lane.queue.remove().scout = true;
+                    lane.notBeforeNanos = now + SCOUT_GAP_NANOS;
+                    break;
+                }
+            }
+        }
+        return lane.queue.isEmpty();
+    }
+
+    private void endRound(Lane lane, long now) {
+        lane.search.restart();
+        lane.notBeforeNanos = now + ROUND_GAP_NANOS;
+        lane.leaderless = true;
+        if (cluster.isHopeless(lane.route)) {
+            // Later writes get their own round at once, and with it a quick answer.
+            lane.notBeforeNanos = now;
+            Failure failure = cluster.unavailable(lane.route, "");
+            lane.queue.takeAll(pending -> owner.refuse(pending, failure));
+        }
+    }
+}

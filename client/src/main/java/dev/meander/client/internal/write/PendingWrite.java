@@ -1,0 +1,144 @@
+package dev.meander.client.internal.write;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.client.Outcome;
+import dev.meander.client.internal.routing.LeaderSearch;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.geo.Key;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.wire.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A write from when it is submitted until it has an outcome. */
+public final class PendingWrite {
+    private static final int OVERHEAD_BYTES = 64;
+
+    /** Takes the outcomes of one call's writes. */
+    public interface Caller {
+        void done(int index, Outcome outcome);
+
+        /** Whether an overloaded server should slow these writes down rather than fail them. */
+        boolean isBulk();
+    }
+
+    final WriteSpec write;
+    final Caller caller;
+    final int index;
+    // In a deep queue the write has left the cache by its next turn, and these spare fetching it.
+    private final long homeCell;
+    private final int bytes;
+
+    long deadlineNanos;
+    /** 0 until it is first sent. */
+    long stamp;
+
+    /** The id that its stamp belongs to. */
+    long client;
+    /** Some attempt may take effect, so the write can no longer be refused. */
+    boolean inDoubt;
+
+    /** Its last attempt was refused as overloaded. */
+    boolean overloaded;
+
+    /** The server that has just turned it away, though it leads its home. */
+    @Nullable
+    Peer refusedBy;
+
+    /** The server among whose resends it last waited. */
+    @Nullable
+    Peer waitedFor;
+
+    /** A server that fell silent with an attempt, which it may yet answer. A second would only wait behind that. */
+    @Nullable
+    Peer heldBy;
+
+    /** It has been sent alone, to find its home's leader. */
+    boolean scout;
+
+    boolean done;
+    /** The last thing that a server said against it. */
+    String refusal = "";
+    /** Set once a server has called it unavailable: it then tries each replica by itself. */
+    @Nullable
+    LeaderSearch tour;
+    /** One such tour has ended without a word from the leader. */
+    boolean toured;
+    /** Earlier puts of the same name that this one stands for, oldest first. */
+    List<PendingWrite> superseded = List.of();
+
+    PendingWrite(WriteSpec write, Caller caller, int index, long deadlineNanos) {
+        this.write = write;
+        this.caller = caller;
+        this.index = index;
+        this.homeCell = write.name.homeKey().cell();
+        this.bytes = OVERHEAD_BYTES + write.name.bytes().length + write.bytes();
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    Key homeKey() {
+        return new Key(homeCell, 0);
+    }
+
+    /** Of two writes in a row that always succeed and set the same parts, only the second need be sent. */
+    boolean supersedes(PendingWrite earlier) {
+        return isPlainPut()
+                && earlier.isPlainPut()
+                && Objects.equals(write.extras.patch(), earlier.write.extras.patch())
+                && earlier.superseded.size() < RequestLimits.MAX_FOLDED;
+    }
+
+    void absorb(PendingWrite earlier) {
+        superseded = earlier.superseded.isEmpty() ? new ArrayList<>() : earlier.superseded;
+        superseded.add(earlier);
+        deadlineNanos = earlier.deadlineNanos;
+        earlier.superseded = List.of();
+    }
+
+    Write toWire() {
+        WriteSpec.Extras extras = write.extras;
+        Write.Builder wire = Write.newBuilder()
+                .setName(write.name.toWire())
+                .setDelete(write.delete)
+                .setLat(write.lat)
+                .setLon(write.lon)
+                .setValue(UnsafeByteOperations.unsafeWrap(write.value))
+                .setClient(client)
+                .setStamp(stamp)
+                .setFolded(superseded.size())
+                .setIfAbsent(write.condition == WriteSpec.Condition.ABSENT)
+                .setIfPresent(write.condition == WriteSpec.Condition.PRESENT)
+                .setIfVersion(write.version)
+                .setAttributes(extras.attributes())
+                .setWhere(extras.where().toWire())
+                .setTtlMs(extras.ttlMillis())
+                .setBackground(extras.background());
+        return (extras.patch() == null ? wire : wire.setPatch(extras.patch())).build();
+    }
+
+    /** Superseded puts get the versions that the home has left free below the stored one. */
+    void report(Outcome outcome) {
+        boolean existed = outcome.existed();
+        long version = outcome.version() - superseded.size();
+        for (PendingWrite earlier : superseded) {
+            earlier.caller.done(earlier.index, outcome.saved() ? new Outcome(version++, existed, null) : outcome);
+            existed = outcome.saved();
+        }
+        caller.done(index, existed == outcome.existed() ? outcome : new Outcome(outcome.version(), true, null));
+    }
+
+    private boolean isPlainPut() {
+        WriteSpec.Extras extras = write.extras;
+        return !write.delete
+                && write.condition == WriteSpec.Condition.NONE
+                && extras.where().isEmpty()
+                && (extras.patch() == null
+                        || (extras.patch().getOrInsert() && extras.attributes().isEmpty() && extras.ttlMillis() == 0));
+    }
+}

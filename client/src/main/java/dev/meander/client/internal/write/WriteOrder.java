@@ -1,0 +1,99 @@
+package dev.meander.client.internal.write;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Usage;
+import dev.meander.protocol.ItemName;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Holds every write that has no outcome yet, and releases those of one name one at a time, in order. */
+final class WriteOrder {
+
+    /** The writes that wait behind the released one of their name. */
+    private static final class Line {
+        final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>(2);
+    }
+
+    private static final Line NOBODY = new Line();
+
+    private final Map<ItemName, Line> lines = new HashMap<>();
+    private final Consumer<PendingWrite> release;
+    private final Usage usage;
+
+    WriteOrder(Usage usage, Consumer<PendingWrite> release) {
+        this.usage = usage;
+        this.release = release;
+    }
+
+    /** False, with nothing done, if the client has too many writes already. */
+    boolean addAll(List<WriteSpec> writes, PendingWrite.Caller caller, long deadlineNanos, int maxWrites) {
+        if (usage.writes.addAndGet(writes.size()) > maxWrites || usage.writeBytes.get() >= Usage.MAX_WRITE_BYTES) {
+            usage.writes.addAndGet(-writes.size());
+            return false;
+        }
+        long bytes = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            PendingWrite pending = new PendingWrite(writes.get(i), caller, i, deadlineNanos);
+            bytes += pending.bytes();
+            add(pending);
+        }
+        usage.writeBytes.addAndGet(bytes);
+        return true;
+    }
+
+    boolean isEmpty() {
+        return lines.isEmpty();
+    }
+
+    private void add(PendingWrite pending) {
+        Line line = lines.putIfAbsent(pending.write.name, NOBODY);
+        if (line == null) {
+            release.accept(pending);
+            return;
+        }
+        if (line == NOBODY) {
+            line = new Line();
+            lines.put(pending.write.name, line);
+        }
+        if (!line.waiting.isEmpty() && pending.supersedes(line.waiting.getLast())) {
+            pending.absorb(line.waiting.removeLast());
+        }
+        line.waiting.add(pending);
+    }
+
+    /** Reports the outcome of a released write, unless it has one, and releases the next of its name. */
+    void finish(PendingWrite pending, Outcome outcome) {
+        if (pending.done) {
+            return;
+        }
+        pending.done = true;
+        long bytes = pending.bytes();
+        for (PendingWrite earlier : pending.superseded) {
+            bytes += earlier.bytes();
+        }
+        usage.writes.addAndGet(-1 - pending.superseded.size());
+        usage.writeBytes.addAndGet(-bytes);
+        Line line = lines.remove(pending.write.name);
+        if (line != null && !line.waiting.isEmpty()) {
+            lines.put(pending.write.name, line);
+            release.accept(line.waiting.remove());
+        }
+        pending.report(outcome);
+    }
+
+    /** Gives up: the write is refused for this reason, unless an attempt may yet take effect. */
+    void fail(PendingWrite pending, ErrorCode code, String reason) {
+        MeanderException error = pending.inDoubt
+                ? Errors.onLoop(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the write of " + pending.write.name + " may or may not happen: " + reason)
+                : Errors.onLoop(code, reason);
+        finish(pending, new Outcome(0, false, error));
+    }
+}

@@ -1,0 +1,163 @@
+package dev.meander.client.internal.write;
+
+import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.WriteRequest;
+import dev.meander.wire.WriteResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Packs writes into requests, bounds what each server has in flight, and gives every attempt a result. */
+final class WriteSender {
+    private static final int REQUEST_BYTES = 256 << 10;
+    private static final int SERVER_BYTES = 2 << 20;
+
+    interface Listener {
+        void attempted(PendingWrite pending, Peer peer, WriteResult result);
+    }
+
+    private static final class Outbox {
+        final Peer peer;
+        final Set<Request> inFlight = new LinkedHashSet<>();
+        List<PendingWrite> writes = new ArrayList<>();
+        int bytes;
+        int bytesInFlight;
+        final BulkWindow bulk = new BulkWindow(SERVER_BYTES);
+
+        Outbox(Peer peer) {
+            this.peer = peer;
+        }
+    }
+
+    private static final class Request {
+        final Outbox outbox;
+        final List<PendingWrite> writes;
+        final int bytes;
+        final long sentNanos;
+
+        Request(Outbox outbox, long sentNanos) {
+            this.sentNanos = sentNanos;
+            this.outbox = outbox;
+            this.writes = outbox.writes;
+            this.bytes = outbox.bytes;
+        }
+    }
+
+    private final Cluster cluster;
+    private final Listener listener;
+    private final Map<Peer, Outbox> unsent = new LinkedHashMap<>();
+    private final Map<Peer, Outbox> outboxes = new LinkedHashMap<>();
+
+    WriteSender(Cluster cluster, Listener listener) {
+        this.cluster = cluster;
+        this.listener = listener;
+    }
+
+    /** False if the server has too much in flight. What is offered leaves at the next {@link #flush}, or sooner. */
+    boolean offer(Peer peer, PendingWrite pending) {
+        Outbox outbox = outboxes.computeIfAbsent(peer, Outbox::new);
+        if (outbox.bytesInFlight + outbox.bytes >= (pending.caller.isBulk() ? outbox.bulk.bytes() : SERVER_BYTES)) {
+            return false;
+        }
+        if (pending.stamp == 0) {
+            pending.client = cluster.peers.stamps.client();
+            pending.stamp = cluster.peers.stamps.next();
+        }
+        if (outbox.writes.isEmpty()) {
+            unsent.put(peer, outbox);
+        }
+        outbox.writes.add(pending);
+        outbox.bytes += pending.bytes();
+        if (outbox.bytes >= REQUEST_BYTES) {
+            unsent.remove(peer);
+            send(peer, outbox);
+        }
+        return true;
+    }
+
+    void flush() {
+        unsent.forEach(this::send);
+        unsent.clear();
+    }
+
+    /**
+     * Takes back the writes that wait on a server which has stopped answering, so that they can go to its successor.
+     */
+    void recallFromDead() {
+        long now = cluster.loop.nanos();
+        for (Outbox outbox : List.copyOf(outboxes.values())) {
+            if (!outbox.inFlight.isEmpty()) {
+                cluster.peers.watch(outbox.peer);
+                if (outbox.peer.isDown(now)) {
+                    recall(outbox, outbox.peer.name() + " stopped answering");
+                }
+            }
+        }
+    }
+
+    void recallAll(String reason) {
+        List.copyOf(outboxes.values()).forEach(outbox -> recall(outbox, reason));
+    }
+
+    private void recall(Outbox outbox, String reason) {
+        Message failure = Wire.failed(Failure.Code.IN_DOUBT, reason).build();
+        for (Request request : List.copyOf(outbox.inFlight)) {
+            replied(request, failure);
+            request.writes.forEach(pending -> pending.heldBy = outbox.peer);
+        }
+    }
+
+    private void send(Peer peer, Outbox outbox) {
+        Request request = new Request(outbox, cluster.loop.nanos());
+        outbox.bytesInFlight += outbox.bytes;
+        outbox.writes = new ArrayList<>();
+        outbox.bytes = 0;
+        outbox.inFlight.add(request);
+        WriteRequest.Builder body = WriteRequest.newBuilder();
+        long deadline = Long.MAX_VALUE;
+        for (PendingWrite pending : request.writes) {
+            body.addWrites(pending.toWire());
+            deadline = Math.min(deadline, pending.deadlineNanos);
+        }
+        // A write may wait out an election and a lease, but a reply that was lost must not hold it until its deadline.
+        long timeout = Math.min(cluster.map.failover().stallNanos(), deadline - cluster.loop.nanos());
+        cluster.peers.call(peer, Message.newBuilder().setWrite(body), timeout, reply -> replied(request, reply));
+    }
+
+    private void replied(Request request, Message reply) {
+        boolean awaited = request.outbox.inFlight.remove(request);
+        List<WriteResult> results = reply.getWriteReply().getResultsList();
+        if (awaited) {
+            request.outbox.bytesInFlight -= request.bytes;
+            // A server that fills up refuses the end of a request.
+            boolean overloaded = !results.isEmpty()
+                    && results.get(results.size() - 1).getFailure().getCode() == Failure.Code.OVERLOADED;
+            request.outbox.bulk.replied(request.bytes, cluster.loop.nanos() - request.sentNanos, overloaded);
+        } else {
+            request.writes.forEach(pending -> pending.heldBy = null);
+        }
+        boolean itemized = results.size() == request.writes.size();
+        WriteResult common = itemized ? WriteResult.getDefaultInstance() : failed(reply);
+        for (int i = 0; i < request.writes.size(); i++) {
+            WriteResult result = itemized ? results.get(i) : common;
+            // A recalled write is being tried again already; only good news of it still counts.
+            if ((awaited || !result.hasFailure()) && !request.writes.get(i).done) {
+                listener.attempted(request.writes.get(i), request.outbox.peer, result);
+            }
+        }
+    }
+
+    private static WriteResult failed(Message reply) {
+        Failure failure = reply.hasFailure()
+                ? reply.getFailure()
+                : Wire.failure(Failure.Code.IN_DOUBT, "the server's reply does not match the request");
+        return WriteResult.newBuilder().setFailure(failure).build();
+    }
+}

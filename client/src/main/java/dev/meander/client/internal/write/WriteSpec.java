@@ -1,0 +1,74 @@
+package dev.meander.client.internal.write;
+
+import com.google.protobuf.ByteString;
+import dev.meander.protocol.Filter;
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Patch;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link dev.meander.client.Write} asks for, already checked. Immutable. */
+public final class WriteSpec {
+    public static final byte[] NO_VALUE = {};
+
+    public enum Condition {
+        NONE,
+        ABSENT,
+        PRESENT,
+        VERSION
+    }
+
+    /** What few writes have, kept apart so that the millions of an import stay small. */
+    public record Extras(
+            ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis, boolean background) {
+        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, false);
+    }
+
+    public final ItemName name;
+    public final boolean delete;
+    public final double lat;
+    public final double lon;
+    public final byte[] value;
+    public final Condition condition;
+    public final long version;
+    public final Extras extras;
+
+    public WriteSpec(
+            ItemName name,
+            boolean delete,
+            double lat,
+            double lon,
+            byte[] value,
+            Condition condition,
+            long version,
+            Extras extras) {
+        this.name = name;
+        this.delete = delete;
+        this.lat = lat;
+        this.lon = lon;
+        this.value = value;
+        this.condition = condition;
+        this.version = version;
+        this.extras = extras;
+    }
+
+    public static WriteSpec delete(ItemName name, Extras extras) {
+        return new WriteSpec(name, true, 0, 0, NO_VALUE, Condition.NONE, 0, extras);
+    }
+
+    /** Of its value and fields. */
+    public int bytes() {
+        return value.length + extras.attributes.size();
+    }
+
+    /** Whether it fails for want of its item, whatever its conditions. */
+    boolean needsItem() {
+        return extras.patch != null && !extras.patch.getOrInsert();
+    }
+
+    @Override
+    public String toString() {
+        return delete
+                ? "delete " + name
+                : extras.patch != null ? "patch " + name : "put " + name + " at " + lat + "," + lon;
+    }
+}
