@@ -6,6 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ public final class Changes {
 
         void deleteRows(Span span);
 
+        void cullRows(Span span, byte[] prefix);
+
         void putRecord(long id, byte[] value);
 
         void deleteRecord(long id);
@@ -40,6 +43,8 @@ public final class Changes {
         void row(PackedRow row);
 
         void deleteRows(Span span);
+
+        void cullRows(Span span, byte[] prefix);
 
         /** Null deletes it. */
         void setRecord(long id, byte @Nullable [] value);
@@ -72,6 +77,19 @@ public final class Changes {
 
     public void deleteRows(Span span) {
         add(0, target -> target.deleteRows(span));
+    }
+
+    /**
+     * Deletes the span's rows whose names start with the prefix, at a cost that does not depend on how many they are.
+     * No prefix that is ever culled may start another. Keeps the array.
+     */
+    public void cullRows(Span span, byte[] prefix) {
+        add(prefix.length, target -> target.cullRows(span, prefix));
+    }
+
+    /** Whether a cull of that prefix takes a row of this name. */
+    public static boolean startsWith(byte[] name, byte[] prefix) {
+        return name.length >= prefix.length && Arrays.equals(name, 0, prefix.length, prefix, 0, prefix.length);
     }
 
     /** Keeps the array, which must not change afterwards. */
@@ -154,6 +172,11 @@ public final class Changes {
             @Override
             public void deleteRows(Span span) {
                 target.deleteRows(span);
+            }
+
+            @Override
+            public void cullRows(Span span, byte[] prefix) {
+                target.cullRows(span, prefix);
             }
 
             @Override

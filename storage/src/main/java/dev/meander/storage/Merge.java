@@ -76,7 +76,13 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
                 progress.accept(read);
             }
         }
-        return rows.isWhole() ? Optional.of(out.finish(level, erased())) : Optional.empty();
+        return rows.isWhole() ? Optional.of(out.finish(level, erased(), culls())) : Optional.empty();
+    }
+
+    private Culls culls() {
+        return whole
+                ? new Culls()
+                : inputs.list().stream().map(run -> run.culls).reduce(new Culls(), Culls::with);
     }
 
     private List<Span> erased() {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Walks some spans of several runs in order, giving the newest change of each row that no newer run has erased. */
+/** Walks some spans of several runs in order, giving the newest change of each row that no newer run has erased or culled. */
 final class MergedRows {
     private static final PackedRow NO_ROW = PackedRow.at(new byte[PackedRow.HEADER_BYTES], 0);
 
@@ -20,12 +20,14 @@ final class MergedRows {
     /** The runs go from oldest to newest. Takes the keys to walk, and changes that set. */
     MergedRows(List<Run> runs, SpanSet visible) {
         heap = new Cursor[runs.size()];
+        Culls culls = new Culls();
         for (Run run : runs.reversed()) {
-            Cursor cursor = new Cursor(run, size, visible.spans());
+            Cursor cursor = new Cursor(run, size, visible.spans(), culls);
             if (cursor.nextSpan() && cursor.advance()) {
                 heap[size++] = cursor;
             }
             run.erased.forEach(visible::remove);
+            culls = culls.with(run.culls);
         }
         Arrays.sort(heap, 0, size);
     }
@@ -72,6 +74,7 @@ final class MergedRows {
         final Run run;
         final int age;
         final List<Span> visible;
+        final Culls culled;
         int span = -1;
         Key start = Key.FIRST;
         Key end = Key.FIRST;
@@ -83,10 +86,11 @@ final class MergedRows {
         PackedRow row = NO_ROW;
         long cell;
 
-        Cursor(Run run, int age, List<Span> visible) {
+        Cursor(Run run, int age, List<Span> visible, Culls culled) {
             this.run = run;
             this.age = age;
             this.visible = visible;
+            this.culled = culled;
         }
 
         /** The row that it leaves stays intact until the next call. */
@@ -95,7 +99,7 @@ final class MergedRows {
                 PackedRow candidate = PackedRow.at(block, at);
                 if (candidate.isBefore(end)) {
                     at = candidate.end();
-                    if (!candidate.isBefore(start)) {
+                    if (!candidate.isBefore(start) && !culled.covers(candidate)) {
                         row = candidate;
                         cell = candidate.cell;
                         return true;

@@ -11,12 +11,13 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Changes} comes to: spans erased first, then the last change of each row and record. */
+/** What a {@link Changes} comes to: spans erased and rows culled first, then the last change of each row and record. */
 final class NetChanges implements Changes.PackedTarget {
     /** Rows are fetched this many at a time, so that their cache misses overlap. */
     private static final int WINDOW = 64;
 
     final SpanSet erased = new SpanSet();
+    final Culls culls = new Culls();
     final Map<Long, Optional<byte[]>> records = new HashMap<>();
 
     // Row changes in the order given. Sorting objects instead took most of a checkpoint's time.
@@ -38,7 +39,7 @@ final class NetChanges implements Changes.PackedTarget {
     }
 
     boolean touchesRows() {
-        return count > 0 || !erased.isEmpty();
+        return count > 0 || !erased.isEmpty() || !culls.isEmpty();
     }
 
     /** Sorts by the cell's upper bits, with the row's number below them, and then settles ties window by window. */
@@ -67,11 +68,21 @@ final class NetChanges implements Changes.PackedTarget {
     @Override
     public void deleteRows(Span span) {
         erased.add(span);
+        dropRows(span, new byte[0]);
+    }
+
+    @Override
+    public void cullRows(Span span, byte[] prefix) {
+        culls.add(span, prefix);
+        dropRows(span, prefix);
+    }
+
+    private void dropRows(Span span, byte[] prefix) {
         int before = count;
         count = 0;
         for (int i = 0; i < before; i++) {
             PackedRow row = get(i);
-            if (row.isBefore(span.start()) || !row.isBefore(span.end())) {
+            if (row.isBefore(span.start()) || !row.isBefore(span.end()) || !Changes.startsWith(row.name(), prefix)) {
                 row(row);
             }
         }

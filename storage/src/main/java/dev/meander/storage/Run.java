@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * blocks   {@link PackedRow}s
  * index    per block: its last key (16 bytes), where it ends (8), its CRC32C (4)
  * erased   per span that this run empties in older ones: start (16), end (16)
- * trailer  id (8), level (4), blocks (4), erased spans (4), CRC32C of all since the blocks (4)
+ * culls    what else it deletes in older ones (see {@link Culls}), with zeros up to a multiple of 32 bytes
+ * trailer  id (8), level (4), blocks (4), bytes of erased and culls / 32 (4), CRC32C of all since the blocks (4)
  * </pre>
  *
  * A run whose index fails its checksum stands as one bad block that spans all keys.
@@ -45,6 +46,7 @@ final class Run implements AutoCloseable {
     final int level;
 
     final List<Span> erased = new ArrayList<>();
+    final Culls culls;
 
     private final Path path;
     private final @Nullable FileChannel file;
@@ -63,9 +65,11 @@ final class Run implements AutoCloseable {
         int trailer = index.capacity() - TRAILER_BYTES;
         level = index.getInt(trailer + 8);
         blocks = index.getInt(trailer + 12);
-        for (int at = blocks * INDEX_ENTRY_BYTES; at < trailer; at += SPAN_BYTES) {
+        int at = blocks * INDEX_ENTRY_BYTES;
+        for (; at < trailer && index.get(at) != Culls.MARK; at += SPAN_BYTES) {
             erased.add(new Span(key(at), key(at + 16)));
         }
+        culls = Culls.decode(index.slice(at, trailer - at));
     }
 
     static Path path(Path dir, long id) {

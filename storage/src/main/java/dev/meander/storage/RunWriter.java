@@ -64,18 +64,25 @@ final class RunWriter implements AutoCloseable {
         }
     }
 
-    /** Makes the file and its name durable. */
     Run finish(int level, List<Span> erased) throws IOException {
+        return finish(level, erased, new Culls());
+    }
+
+    /** Makes the file and its name durable. */
+    Run finish(int level, List<Span> erased, Culls culls) throws IOException {
+        byte[] culled = culls.encode();
+        int slots = erased.size() + Math.ceilDiv(culled.length, Run.SPAN_BYTES);
         if (blockBytes > 0) {
             endBlock();
         }
-        ByteBuffer rest = ByteBuffer.allocate(tail.size() + erased.size() * Run.SPAN_BYTES + Run.TRAILER_BYTES);
+        ByteBuffer rest = ByteBuffer.allocate(tail.size() + slots * Run.SPAN_BYTES + Run.TRAILER_BYTES);
         rest.put(tail.toByteArray());
         for (Span span : erased) {
             rest.putLong(span.start().cell()).putLong(span.start().hash());
             rest.putLong(span.end().cell()).putLong(span.end().hash());
         }
-        rest.putLong(id).putInt(level).putInt(blocks).putInt(erased.size());
+        rest.put(culled).position(rest.capacity() - Run.TRAILER_BYTES);
+        rest.putLong(id).putInt(level).putInt(blocks).putInt(slots);
         rest.putInt(Checksum.of(rest.array(), rest.position()));
         write(rest.array(), rest.capacity());
         drain();

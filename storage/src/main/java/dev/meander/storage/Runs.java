@@ -69,7 +69,8 @@ record Runs(List<Run> list) {
         SpanSet erased = new SpanSet();
         for (Run run : list.reversed()) {
             if ((run.blocks() == 0 || erased.covers(run.extent()))
-                    && run.erased.stream().allMatch(erased::covers)) {
+                    && run.erased.stream().allMatch(erased::covers)
+                    && run.culls.lieWithin(erased)) {
                 hidden.add(run);
             }
             run.erased.forEach(erased::add);

@@ -75,7 +75,7 @@ final class Store {
         if (net.touchesRows()) {
             Run run = writeRun(out -> {
                 net.writeRows(out);
-                return Optional.of(out.finish(0, net.erased.spans()));
+                return Optional.of(out.finish(0, net.erased.spans(), net.culls));
             });
             next = runs.inserting(runs.list().size(), run);
             merging.values().forEach(running -> running.pace.runAdded(run.bytes()));

@@ -55,6 +55,9 @@ class ChangesTest {
             public void deleteRows(Span span) {}
 
             @Override
+            public void cullRows(Span span, byte[] prefix) {}
+
+            @Override
             public void setRecord(long id, byte @Nullable [] value) {}
         });
         return cells;

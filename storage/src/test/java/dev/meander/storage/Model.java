@@ -65,6 +65,13 @@ final class Model {
                 Span span = span();
                 changes.deleteRows(span);
                 rows.keySet().removeIf(id -> span.contains(id.key));
+            } else if (kind < 4) {
+                Span span = span();
+                byte[] prefix = {(byte) (random.nextBoolean() ? 1 : 200)};
+                changes.cullRows(span, prefix);
+                rows.keySet()
+                        .removeIf(id -> span.contains(id.key)
+                                && id.name.startsWith(HexFormat.of().formatHex(prefix)));
             } else if (kind < 10) {
                 changes.deleteRecord(record);
                 records.remove(record);

@@ -170,6 +170,13 @@ final class Rebuild {
             }
 
             @Override
+            public void cullRows(Span span, byte[] prefix) {
+                wanted.spans().stream()
+                        .filter(span::overlaps)
+                        .forEach(each -> kept.cullRows(each.intersect(span), prefix));
+            }
+
+            @Override
             public void putRecord(long id, byte[] value) {
                 throw new IllegalStateException("a range's state writes only rows");
             }

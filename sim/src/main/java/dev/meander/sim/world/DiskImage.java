@@ -136,6 +136,11 @@ public final class DiskImage implements Changes.Target {
     }
 
     @Override
+    public void cullRows(Span span, byte[] prefix) {
+        rows(span).keySet().removeIf(row -> Changes.startsWith(row.name, prefix));
+    }
+
+    @Override
     public void putRecord(long id, byte[] value) {
         records.put(id, value);
     }
