@@ -3,6 +3,7 @@ package dev.meander.net;
 import dev.meander.protocol.Link.Access;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -13,11 +14,16 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -44,8 +50,8 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class Credentials {
     private static final Duration VALIDITY = Duration.ofDays(3650);
     private static final Duration CLOCK_ERROR = Duration.ofDays(7);
-    private static final X500Name AUTHORITY = new X500Name("CN=Meander cluster authority");
     private static final X500Name NODE = new X500Name("CN=" + CredentialFiles.NODE_NAME);
+    private static final String NODE_FOLDER = "node";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private Credentials() {}
@@ -69,6 +75,58 @@ public final class Credentials {
         }
     }
 
+    /**
+     * Makes new credentials, and with them two stages by which a running cluster gets there from those in its present
+     * node folder, one process at a time. Each stage works with the one before it and the one after. In {@code 1} nodes
+     * trust both and show the old; in {@code 2} nodes and clients trust both and show the new.
+     *
+     * @param hosts none for those of the present certificate
+     */
+    public static void createReplacing(Path oldNode, Path dir, List<String> hosts) throws IOException {
+        if (Security.load(oldNode).serverTls() == null) {
+            throw new IllegalArgumentException(oldNode + " is a client's folder; give the one that the servers use");
+        }
+        create(dir, hosts.isEmpty() ? hostsOf(oldNode) : hosts);
+        Path newNode = dir.resolve(NODE_FOLDER);
+        String authorities = both(oldNode, newNode, CredentialFiles.AUTHORITY);
+        for (Path shown : List.of(oldNode, newNode)) {
+            Path stage =
+                    Files.createDirectory(dir.resolve(shown.equals(oldNode) ? "1" : "2"), permissions("rwx------"));
+            Path node = folder(stage.resolve(NODE_FOLDER), authorities);
+            copy(shown, node, CredentialFiles.CERTIFICATE);
+            copy(shown, node, CredentialFiles.KEY);
+            for (Access access : CredentialFiles.CLIENTS) {
+                String digests = CredentialFiles.digestFile(access);
+                writePrivate(node.resolve(digests), both(oldNode, newNode, digests));
+            }
+        }
+        for (Access access : CredentialFiles.CLIENTS) {
+            String name = CredentialFiles.folder(access);
+            copy(dir.resolve(name), folder(dir.resolve("2").resolve(name), authorities), CredentialFiles.TOKEN);
+        }
+    }
+
+    private static String both(Path one, Path other, String file) throws IOException {
+        return Files.readString(one.resolve(file)).strip() + "\n" + Files.readString(other.resolve(file));
+    }
+
+    private static void copy(Path from, Path to, String file) throws IOException {
+        writePrivate(to.resolve(file), Files.readString(from.resolve(file)));
+    }
+
+    private static List<String> hostsOf(Path node) throws IOException {
+        try (InputStream in = Files.newInputStream(node.resolve(CredentialFiles.CERTIFICATE))) {
+            X509Certificate certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+            return Objects.<Collection<List<?>>>requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of())
+                    .stream()
+                    .map(name -> name.get(1).toString())
+                    .toList();
+        } catch (CertificateException e) {
+            throw new IOException("cannot read the certificate in " + node + ": " + e.getMessage(), e);
+        }
+    }
+
     private static void write(Path dir, List<String> hosts)
             throws IOException, GeneralSecurityException, OperatorCreationException {
         KeyPairGenerator keys = KeyPairGenerator.getInstance("EC");
@@ -77,12 +135,14 @@ public final class Credentials {
         KeyPair nodeKeys = keys.generateKeyPair();
         ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
         KeyPurposeId[] bothEnds = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        byte[] authority = certificate(AUTHORITY, authorityKeys, authorityKeys)
+        // Some clients tell the authorities that they trust apart by name alone.
+        X500Name issuer = new X500Name("CN=Meander cluster authority " + Long.toHexString(RANDOM.nextLong()));
+        byte[] authority = certificate(issuer, authorityKeys, issuer, authorityKeys)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
                 .build(signer)
                 .getEncoded();
-        byte[] certificate = certificate(NODE, nodeKeys, authorityKeys)
+        byte[] certificate = certificate(NODE, nodeKeys, issuer, authorityKeys)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(bothEnds))
@@ -90,7 +150,7 @@ public final class Credentials {
                 .build(signer)
                 .getEncoded();
 
-        Path node = folder(dir.resolve("node"), authority);
+        Path node = folder(dir.resolve(NODE_FOLDER), pem("CERTIFICATE", authority));
         writePrivate(node.resolve(CredentialFiles.CERTIFICATE), pem("CERTIFICATE", certificate));
         writePrivate(
                 node.resolve(CredentialFiles.KEY),
@@ -99,7 +159,7 @@ public final class Credentials {
             byte[] secret = new byte[32];
             RANDOM.nextBytes(secret);
             String token = HexFormat.of().formatHex(secret);
-            Path client = folder(dir.resolve(CredentialFiles.folder(access)), authority);
+            Path client = folder(dir.resolve(CredentialFiles.folder(access)), pem("CERTIFICATE", authority));
             writePrivate(client.resolve(CredentialFiles.TOKEN), token + "\n");
             writePrivate(
                     node.resolve(CredentialFiles.digestFile(access)),
@@ -107,12 +167,13 @@ public final class Credentials {
         }
     }
 
-    private static X509v3CertificateBuilder certificate(X500Name subject, KeyPair keys, KeyPair authorityKeys)
+    private static X509v3CertificateBuilder certificate(
+            X500Name subject, KeyPair keys, X500Name issuer, KeyPair authorityKeys)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        AUTHORITY,
+                        issuer,
                         new BigInteger(127, RANDOM),
                         Date.from(now.minus(CLOCK_ERROR)),
                         Date.from(now.plus(VALIDITY)),
@@ -129,18 +190,18 @@ public final class Credentials {
     private static GeneralNames names(List<String> hosts) {
         return new GeneralNames(Stream.concat(
                         Stream.of(CredentialFiles.NODE_NAME, "localhost", "127.0.0.1", "::1"), hosts.stream())
-                .distinct()
                 .map(host -> new GeneralName(
                         NetUtil.createByteArrayFromIpAddressString(host) == null
                                 ? GeneralName.dNSName
                                 : GeneralName.iPAddress,
                         host))
+                .distinct()
                 .toArray(GeneralName[]::new));
     }
 
-    private static Path folder(Path folder, byte[] authority) throws IOException {
+    private static Path folder(Path folder, String authorities) throws IOException {
         Files.createDirectory(folder, permissions("rwx------"));
-        writePrivate(folder.resolve(CredentialFiles.AUTHORITY), pem("CERTIFICATE", authority));
+        writePrivate(folder.resolve(CredentialFiles.AUTHORITY), authorities);
         return folder;
     }
 

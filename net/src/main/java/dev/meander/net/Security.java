@@ -3,6 +3,8 @@ package dev.meander.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import dev.meander.net.FrameReader.BadFrameException;
 import dev.meander.protocol.Link.Access;
 import dev.meander.wire.Failure;
@@ -20,7 +22,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ public final class Security {
     private final @Nullable Serving serving;
 
     /** Browsers would prompt for a certificate if asked for one, so the gateway's context does not ask. */
-    private record Serving(SslContext links, SslContext gateway, Map<Access, byte[]> tokenDigests) {}
+    private record Serving(SslContext links, SslContext gateway, Multimap<Access, byte[]> tokenDigests) {}
 
     private Security(boolean anyAddress, @Nullable SslContext dialling, byte[] token, @Nullable Serving serving) {
         this.anyAddress = anyAddress;
@@ -128,7 +129,7 @@ public final class Security {
         }
         byte[] digest = CredentialFiles.digest(token);
         Access granted = null;
-        for (Map.Entry<Access, byte[]> known : serving.tokenDigests.entrySet()) {
+        for (Map.Entry<Access, byte[]> known : serving.tokenDigests.entries()) {
             if (MessageDigest.isEqual(digest, known.getValue())) {
                 granted = known.getKey();
             }
@@ -190,13 +191,15 @@ public final class Security {
         }
     }
 
-    private static Map<Access, byte[]> readDigests(Path folder) throws IOException {
-        Map<Access, byte[]> digests = new EnumMap<>(Access.class);
+    /** A file has one on each line: two, while credentials are being replaced. */
+    private static Multimap<Access, byte[]> readDigests(Path folder) throws IOException {
+        Multimap<Access, byte[]> digests = ArrayListMultimap.create();
         for (Access access : CredentialFiles.CLIENTS) {
             Path file = folder.resolve(CredentialFiles.digestFile(access));
             try {
-                digests.put(
-                        access, HexFormat.of().parseHex(Files.readString(file).strip()));
+                for (String line : Files.readAllLines(file)) {
+                    digests.put(access, HexFormat.of().parseHex(line.strip()));
+                }
             } catch (IllegalArgumentException e) {
                 throw new IOException(file + " does not hold a SHA-256 digest in hexadecimal");
             }

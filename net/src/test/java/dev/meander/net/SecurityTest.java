@@ -8,9 +8,12 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Link.Access;
 import dev.meander.wire.Message;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +30,10 @@ class SecurityTest {
     static void makeCredentials() throws IOException {
         Credentials.create(dir.resolve("ours"), List.of("gateway.example", "192.0.2.1"));
         Credentials.create(dir.resolve("theirs"));
+        Credentials.createReplacing(dir.resolve("ours/node"), dir.resolve("next"), List.of());
+        mix("old-token", "next/read/ca.pem", "ours/admin/token");
+        mix("old-node", "next/node/ca.pem", "ours/node/node.pem", "ours/node/node.key");
+        mix("old-node", "ours/node/read.sha256", "ours/node/write.sha256", "ours/node/admin.sha256");
         mix("wrong-token", "ours/read/ca.pem", "theirs/admin/token");
         mix("wrong-node", "ours/node/ca.pem", "theirs/node/node.pem", "theirs/node/node.key");
         mix("wrong-node", "theirs/node/read.sha256", "theirs/node/write.sha256", "theirs/node/admin.sha256");
@@ -49,6 +56,8 @@ class SecurityTest {
     @ParameterizedTest
     @CsvSource({
         "ours/node,wrong-token,the token is not",
+        "next/node,old-token,the token is not",
+        "next/node,old-node,unauthorized",
         "ours/node,,needs credentials",
         "ours/node,theirs/admin,another cluster",
         "ours/node,theirs/node,another cluster",
@@ -65,6 +74,42 @@ class SecurityTest {
             assertThat(client.opened).isEmpty();
             assertThat(server.opened).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ours/node,next/1/node,PEER",
+        "next/1/node,ours/node,PEER",
+        "next/1/node,ours/write,WRITE",
+        "next/1/node,next/2/write,WRITE",
+        "next/1/node,next/2/node,PEER",
+        "next/2/node,next/1/node,PEER",
+        "next/2/node,next/2/admin,ADMIN",
+        "next/2/node,next/node,PEER",
+        "next/node,next/2/node,PEER",
+        "next/node,next/2/read,READ",
+        "next/node,next/read,READ"
+    })
+    void eachStageOfAReplacementWorksWithItsNeighbours(String serving, String calling, Access access) throws Exception {
+        try (Probe server = new Probe(load(serving));
+                Probe client = new Probe(load(calling))) {
+            client.open(server.listen());
+            assertThat(server.ask(next(server.opened)::access)).isEqualTo(access);
+        }
+    }
+
+    @Test
+    void aReplacementKeepsTheGatewaysNames() throws Exception {
+        try (InputStream pem = Files.newInputStream(dir.resolve("next/node/node.pem"))) {
+            X509Certificate certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+            assertThat(certificate.getSubjectAlternativeNames())
+                    .extracting(name -> name.get(1).toString())
+                    .contains("gateway.example", "192.0.2.1")
+                    .doesNotHaveDuplicates();
+        }
+        assertThatThrownBy(() -> Credentials.createReplacing(dir.resolve("ours/admin"), dir.resolve("no"), List.of()))
+                .hasMessageContaining("a client's folder");
     }
 
     @Test
@@ -90,7 +135,7 @@ class SecurityTest {
 
     @Test
     void credentialsArePrivateAndNeverOverwritten() throws IOException {
-        try (Stream<Path> files = Files.walk(dir.resolve("ours"))) {
+        try (Stream<Path> files = Stream.concat(Files.walk(dir.resolve("ours")), Files.walk(dir.resolve("next")))) {
             for (Path file : files.toList()) {
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                         .endsWith("------");
