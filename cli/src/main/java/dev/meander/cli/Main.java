@@ -12,13 +12,13 @@ import dev.meander.launch.GatewayProcess;
 import dev.meander.launch.LaunchException;
 import dev.meander.launch.Messages;
 import dev.meander.launch.ServerProcess;
+import dev.meander.protocol.Protocol;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BackupCommands.Load.class,
             StatusCommand.class,
             DrainCommand.class,
+            UpgradeCommand.class,
             RecoverCommand.class,
             ServerProcess.class,
             GatewayProcess.class,
@@ -82,8 +83,11 @@ public final class Main {
                 .setExecutionExceptionHandler((failure, _, parsed) -> main.failed(failure, parsed));
         addHelp(line);
         line.getCommandSpec()
-                .version("meander "
-                        + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "dev"))
+                .version(
+                        "meander " + Protocol.RELEASE,
+                        "Has " + Protocol.SERVERS.versions + " of " + Protocol.SERVERS.label
+                                + " (the cluster version), and " + Protocol.CLIENT.versions + " of "
+                                + Protocol.CLIENT.label + ".")
                 .addOption(OptionSpec.builder("--version")
                         .versionHelp(true)
                         .description("Show the version.")

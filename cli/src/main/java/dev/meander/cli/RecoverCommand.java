@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.net.NettyRuntime;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Findings.LostRange;
 import dev.meander.server.recovery.coordinator.Findings.Remnant;
@@ -52,7 +53,8 @@ final class RecoverCommand extends ClientCommand {
         List<String> seeds = cluster.clientOptions().servers();
         long itemsPerPass = Runtime.getRuntime().maxMemory() / BYTES_PER_ITEM;
         CompletableFuture<Findings> crashed = new CompletableFuture<>();
-        try (NettyRuntime loop = NettyRuntime.start("recover", cluster.security(), crashed::completeExceptionally)) {
+        try (NettyRuntime loop =
+                NettyRuntime.start("recover", cluster.security(), Protocol.SERVERS, crashed::completeExceptionally)) {
             Recovery recovery = new Recovery(loop, loop, seeds, itemsPerPass, terminal()::say);
             return recovery.start(acceptLoss)
                     .applyToEither(crashed, findings -> findings)

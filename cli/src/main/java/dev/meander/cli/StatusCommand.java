@@ -73,22 +73,24 @@ final class StatusCommand extends ClientCommand {
         Terminal out = terminal();
         out.print(verdict(status) + ": " + (status.getCurrent() ? number(items(status)) + " items in " : "")
                 + number(status.getRangeCount()) + " ranges, after " + number(status.getSplits()) + " splits, "
-                + number(status.getMerges()) + " merges and " + number(status.getMoves()) + " moves.");
+                + number(status.getMerges()) + " merges and " + number(status.getMoves()) + " moves. Cluster version "
+                + status.getClusterVersion() + ".");
         print(servers(status).lines());
         if (ranges) {
             print(ranges(status).lines());
         }
-        for (ClusterStatus.Problem problem : status.getProblemsList()) {
-            print(List.of(
-                    "Problem: " + Terminal.visible(problem.getWhat()),
-                    "  To do: " + Terminal.visible(problem.getRemedy())));
-        }
+        status.getProblemsList().forEach(problem -> print("Problem: ", problem));
+        status.getNoticesList().forEach(notice -> print("Notice:  ", notice));
         cluster.local()
                 .ifPresent(local -> local.names().stream()
                         .filter(name -> local.process(name).isEmpty() && isWanted(name, status))
                         .forEach(name -> print(List.of(
                                 name + " is not running. Its log is " + local.log(name),
                                 "  To start it: meander cluster start-node " + name + " --dir " + local.dir()))));
+    }
+
+    private void print(String kind, ClusterStatus.Problem problem) {
+        print(List.of(kind + Terminal.visible(problem.getWhat()), "  To do: " + Terminal.visible(problem.getRemedy())));
     }
 
     private void print(List<String> paragraph) {
@@ -119,13 +121,15 @@ final class StatusCommand extends ClientCommand {
     }
 
     private static Table servers(ClusterStatus status) {
-        Table table = new Table(4, "SERVER", "ZONE", "ADDRESS", "STATE", "ITEMS", "MB", "REPLICAS", "LEADS", "LOAD");
+        Table table = new Table(
+                5, "SERVER", "ZONE", "ADDRESS", "STATE", "VERSION", "ITEMS", "MB", "REPLICAS", "LEADS", "LOAD");
         for (ClusterStatus.Node node : status.getNodesList()) {
             table.add(
                     node.getName(),
                     node.getZone(),
                     node.getAddress(),
                     node.getState(),
+                    node.getVersion().isEmpty() ? "?" : node.getVersion(),
                     ifKnown(status, number(node.getItems())),
                     ifKnown(status, number(node.getBytes() / 1_000_000)),
                     number(node.getReplicas()),

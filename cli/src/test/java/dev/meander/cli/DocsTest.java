@@ -2,6 +2,7 @@ package dev.meander.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.Protocol;
 import dev.meander.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,11 @@ class DocsTest {
                 .toList();
         assertThat(Files.readAllLines(Path.of("../docs/settings.md")).stream().filter(line -> line.startsWith("| `")))
                 .containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void theReleaseIsNamedAsTheBuildIs() throws IOException {
+        assertThat(Files.readAllLines(Path.of("../pom.xml"))).contains("  <version>" + Protocol.RELEASE + "</version>");
     }
 
     @Test

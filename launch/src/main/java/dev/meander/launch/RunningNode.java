@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.Node;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.recovery.SetAside;
@@ -51,7 +52,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     RunningNode(Security security, Consumer<Throwable> crash) {
         this.crash = crash;
-        runtime = NettyRuntime.start("server", security, this::failed);
+        runtime = NettyRuntime.start("server", security, Protocol.SERVERS, this::failed);
     }
 
     /** It halts and touches nothing, since the cause may strike every replica. A bad block is no such failure. */

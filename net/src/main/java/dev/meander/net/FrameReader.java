@@ -105,7 +105,8 @@ final class FrameReader {
             throw new BadFrameException(
                     Failure.Code.INVALID,
                     "unknown frame format version " + version + "; this end speaks Meander's version "
-                            + FrameWriter.VERSION);
+                            + FrameWriter.VERSION
+                            + (version < FrameWriter.VERSION ? ", which releases before 0.3.0 do not" : ""));
         }
     }
 }

@@ -3,7 +3,7 @@ package dev.meander.net;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import io.netty.bootstrap.Bootstrap;
+import dev.meander.protocol.Protocol;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -35,6 +35,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     private final long originNanos;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Security security;
+    private final Protocol protocol;
     private final PassLoop loop;
     private final ThreadPoolExecutor lookups;
     private final Helpers helpers;
@@ -44,7 +45,9 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     /** The threads of its read links, which end with it. */
     private final List<NettyRuntime> children = new CopyOnWriteArrayList<>();
 
-    private NettyRuntime(String threadName, long originNanos, Security security, Consumer<Throwable> onUncaught) {
+    private NettyRuntime(
+            String threadName, long originNanos, Security security, Protocol protocol, Consumer<Throwable> onUncaught) {
+        this.protocol = protocol;
         this.originNanos = originNanos;
         this.security = security;
         this.loop = new PassLoop(new DefaultThreadFactory(threadName, true), onUncaught);
@@ -61,7 +64,13 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
 
     /** Whatever a task or a link's handler throws goes to {@code onUncaught}, on the loop, which then carries on. */
     public static NettyRuntime start(String threadName, Security security, Consumer<Throwable> onUncaught) {
-        return new NettyRuntime(threadName, System.nanoTime(), security, onUncaught);
+        return start(threadName, security, Protocol.CLIENT, onUncaught);
+    }
+
+    /** The protocol is that of the links which it dials. */
+    public static NettyRuntime start(
+            String threadName, Security security, Protocol protocol, Consumer<Throwable> onUncaught) {
+        return new NettyRuntime(threadName, System.nanoTime(), security, protocol, onUncaught);
     }
 
     public EventLoop eventLoop() {
@@ -168,11 +177,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     private Link connect(String address, Link.Handler handler, boolean forReads) {
-        SocketLink link = SocketLink.dialled(loop, security, handler, forReads);
+        SocketLink link = SocketLink.dialled(loop, security, handler, protocol, forReads);
         execute(() -> {
             try {
                 InetSocketAddress named = Sockets.parse(address);
-                Runnable lookup = () -> dial(link, new InetSocketAddress(named.getHostString(), named.getPort()));
+                Runnable lookup = () -> dial(link, named);
                 if (NetUtil.createByteArrayFromIpAddressString(named.getHostString()) != null) {
                     lookup.run();
                 } else {
@@ -187,21 +196,17 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
         return link;
     }
 
-    private void dial(SocketLink link, InetSocketAddress address) {
+    private void dial(SocketLink link, InetSocketAddress named) {
+        List<InetSocketAddress> addresses = Sockets.lookUp(named);
         if (loop.isShuttingDown()) {
             return;
         }
         execute(() -> {
-            if (address.isUnresolved()) {
-                link.close("unknown host " + address.getHostString());
-                return;
+            if (addresses.isEmpty()) {
+                link.close("unknown host " + named.getHostString());
+            } else {
+                new Dial(loop, link, addresses).tryNext();
             }
-            Bootstrap bootstrap = Sockets.client(loop).handler(link);
-            bootstrap.connect(address).addListener(connected -> {
-                if (!connected.isSuccess()) {
-                    link.close(SocketLink.describe(connected.cause()));
-                }
-            });
         });
     }
 
@@ -229,7 +234,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
             Function<Loop, Link.Handler> readHandler) {
         hasReadThreads = readThreads > 0;
         SocketLink.Listener shared = new SocketLink.Listener(occupancy, new ReadThreads(readThreads, number -> {
-            NettyRuntime child = new NettyRuntime("query" + number, originNanos, security, loop::uncaught);
+            NettyRuntime child = new NettyRuntime("query" + number, originNanos, security, protocol, loop::uncaught);
             children.add(child);
             return new ReadThreads.Reader(child.loop, readHandler.apply(child), new AtomicInteger());
         }));

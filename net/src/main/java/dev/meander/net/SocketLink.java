@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.net.FrameReader.BadFrameException;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -22,11 +23,12 @@ import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection. The caller's first frame is a {@link Greeting}. The listener answers with an empty
- * message, which opens the link, or with a failure.
+ * One TCP connection. The caller's first frame is a {@link Greeting}. The listener answers with the version
+ * that it agrees on, which opens the link, or with a failure.
  */
 final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private static final int MAX_GREETING_BYTES = 1024;
@@ -56,16 +58,24 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private final RemoteClock remoteClock = new RemoteClock();
     private final FrameReader reader = new FrameReader();
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
+    private final Consumer<Message> replies = this::send;
     private long readNanos;
     private State state = State.GREETING;
     private Access access = Access.READ;
+
+    /** The caller's. An accepted link has it from the greeting. */
+    private Protocol protocol = Protocol.CLIENT;
+
+    private int version;
     private @Nullable Channel channel;
     private @Nullable Outbox outbox;
     private @Nullable Future<?> greetingTimer;
     private String lastFailure = "closed by the other end";
 
-    static SocketLink dialled(PassLoop loop, Security security, Handler handler, boolean forReads) {
-        return new SocketLink(loop, security, handler, null, forReads);
+    static SocketLink dialled(PassLoop loop, Security security, Handler handler, Protocol protocol, boolean forReads) {
+        SocketLink link = new SocketLink(loop, security, handler, null, forReads);
+        link.protocol = protocol;
+        return link;
     }
 
     static SocketLink accepted(PassLoop loop, Security security, Handler handler, Listener listener) {
@@ -132,6 +142,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
+    public int version() {
+        return version;
+    }
+
+    @Override
     public void widen() {
         Sockets.widen(requireNonNull(channel));
     }
@@ -178,7 +193,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             security.secureAccepted(socket);
         } else {
             security.secureDialled(socket);
-            byte[] greeting = Greeting.newBuilder()
+            byte[] greeting = Compatibility.offer(protocol)
                     .setToken(ByteString.copyFrom(security.token()))
                     .setForReads(forReads)
                     .build()
@@ -240,10 +255,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
                 if (payload == null) {
                     continue;
                 }
-                if (state == State.OPEN) {
-                    if (accepted) {
-                        PartCount.check(payload);
+                if (state == State.OPEN && accepted) {
+                    PartCount.check(payload);
+                    Message request = Compatibility.request(protocol, payload, replies);
+                    if (request != null) {
+                        deliver(request);
                     }
+                } else if (state == State.OPEN) {
                     deliver(FrameReader.parse(payload));
                 } else if (accepted) {
                     admit(greeting(payload));
@@ -279,6 +297,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private void admit(Greeting greeting) throws BadFrameException {
         Channel socket = requireNonNull(channel);
         Access proved = security.admit(socket, greeting.getToken().toStringUtf8());
+        protocol = Compatibility.protocolOf(greeting);
+        version = Compatibility.agree(greeting);
         boolean node = security.requiresToken() && proved == Access.PEER;
         Occupancy occupancy = requireNonNull(listener).occupancy;
         if (!node && !occupancy.hasRoomForClients()) {
@@ -298,6 +318,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         state = State.MOVED;
         stopGreetingTimer();
         SocketLink moved = accepted(thread.loop(), security, thread.handler(), requireNonNull(listener));
+        moved.protocol = protocol;
+        moved.version = version;
         socket.deregister()
                 .addListener(left -> thread.loop().register(socket).addListener(arrived -> {
                     if (arrived.isSuccess() && socket.isActive()) {
@@ -310,7 +332,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     private void welcome(Access proved) {
-        write(Message.getDefaultInstance());
+        write(Message.newBuilder().setVersion(version).build());
         open(proved);
     }
 
@@ -318,6 +340,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         if (answer.hasFailure()) {
             close(reason(answer.getFailure()));
         } else {
+            version = answer.getVersion();
             open(Access.PEER);
         }
     }

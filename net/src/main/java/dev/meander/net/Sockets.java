@@ -18,7 +18,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** The transport (epoll on Linux, NIO elsewhere) and the options of every socket. */
 final class Sockets {
@@ -45,6 +50,23 @@ final class Sockets {
             throw new IllegalArgumentException("the address '" + address + "' is not of the form host:port");
         }
         return InetSocketAddress.createUnresolved(parts.getHost(), parts.getPort());
+    }
+
+    /**
+     * Every address of the name; none if it is unknown. They are shuffled, since a name may stand for several servers,
+     * of which the first may accept and yet be of no use.
+     */
+    static List<InetSocketAddress> lookUp(InetSocketAddress named) {
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        try {
+            for (InetAddress address : InetAddress.getAllByName(named.getHostString())) {
+                addresses.add(new InetSocketAddress(address, named.getPort()));
+            }
+        } catch (UnknownHostException e) {
+            return List.of();
+        }
+        Collections.shuffle(addresses);
+        return addresses;
     }
 
     static IoHandlerFactory ioHandler() {

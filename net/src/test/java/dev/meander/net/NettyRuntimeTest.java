@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Write;
@@ -29,7 +30,11 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class NettyRuntimeTest {
-    private static final byte[] GREETING = Samples.frame(new byte[0]);
+    private static final byte[] GREETING =
+            Samples.frame(Compatibility.offer(Protocol.CLIENT).build().toByteArray());
+
+    private static final int WELCOME_BYTES =
+            8 + Message.newBuilder().setVersion(1).build().getSerializedSize();
 
     private final Probe server = new Probe(Security.none());
     private final Probe client = new Probe(Security.none());
@@ -139,8 +144,9 @@ class NettyRuntimeTest {
             link.send(reply);
         };
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.listen())) {
-            for (int i = 0; i <= requests; i++) {
-                socket.getOutputStream().write(GREETING);
+            socket.getOutputStream().write(GREETING);
+            for (int i = 0; i < requests; i++) {
+                socket.getOutputStream().write(Samples.frame(new byte[0]));
             }
             Link link = next(server.opened);
             while (server.ask(link::writable)) {
@@ -148,7 +154,7 @@ class NettyRuntimeTest {
             }
             Thread.sleep(300);
             assertThat(answered.get()).isLessThan(requests / 4);
-            socket.getInputStream().skipNBytes(8 + requests * (8L + reply.getSerializedSize()));
+            socket.getInputStream().skipNBytes(WELCOME_BYTES + requests * (8L + reply.getSerializedSize()));
             assertThat(answered).hasValue(requests);
         }
     }

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ public final class Calls {
     private long lastCall;
     private long cluster;
     private boolean sweeping;
+    private IntSupplier version = () -> 0;
+    private IntPredicate understands = heard -> true;
     /** No call is due before this, which spares going through the thousands that a failure holds up. */
     private long firstDeadlineNanos = Long.MAX_VALUE;
 
@@ -55,6 +59,9 @@ public final class Calls {
         return new Link.Handler() {
             @Override
             public void received(Link link, Message message) {
+                if (!isReadable(link, message)) {
+                    return;
+                }
                 if (!message.getFrom().isEmpty()
                         && message.getCluster() == cluster
                         && link.access() == Link.Access.PEER) {
@@ -93,6 +100,23 @@ public final class Calls {
     /** Names the cluster in every later message. */
     public void setCluster(long cluster) {
         this.cluster = cluster;
+    }
+
+    /**
+     * For a server: puts its cluster version in every later message. Before a message of another server of its cluster
+     * is read, {@code understands} is given the version in that, and drops the message by returning false.
+     */
+    public void setVersion(IntSupplier version, IntPredicate understands) {
+        this.version = version;
+        this.understands = understands;
+    }
+
+    private boolean isReadable(Link link, Message message) {
+        return message.getVersion() <= version.getAsInt()
+                || cluster == 0
+                || message.getCluster() != cluster
+                || link.access() != Link.Access.PEER
+                || understands.test(message.getVersion());
     }
 
     public long cluster() {
@@ -240,6 +264,7 @@ public final class Calls {
                 return false;
             }
             Message message = next.setCluster(cluster)
+                    .setVersion(Math.max(next.getVersion(), version.getAsInt()))
                     .setFrom(introduced || cluster == 0 ? "" : ownAddress)
                     .build();
             introduced |= cluster != 0;
@@ -261,6 +286,9 @@ public final class Calls {
         @Override
         public void received(Link link, Message message) {
             heardNanos = loop.nanos();
+            if (!isReadable(link, message)) {
+                return;
+            }
             if (requests != null && isServersRequest(message)) {
                 requests.received(link, message);
                 return;

@@ -28,6 +28,11 @@ public interface Link {
 
     Access access();
 
+    /** Of the caller's {@link Protocol}: the newest that both ends have. A link within one process has no limit. */
+    default int version() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Where the other end is, for a log. */
     default String remoteAddress() {
         return "unknown";

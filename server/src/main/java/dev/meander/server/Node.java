@@ -9,6 +9,7 @@ import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
@@ -91,7 +92,11 @@ public final class Node {
                 map,
                 config.settings(),
                 new VersionClock(loop),
-                new Counters());
+                new Counters(),
+                new ClusterVersion(
+                        config.versions(),
+                        saved.node().getCluster() != 0,
+                        saved.node().getVersion()));
         shared.calls().setCluster(saved.node().getCluster());
         this.reception = new Reception(shared, owner.callMonitor());
         Owner stopping = stopFirst(owner);
@@ -105,6 +110,7 @@ public final class Node {
         this.locator = new LocateService(replicas, reads.queue(), shared.wallClock());
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
+        shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
     }
@@ -116,6 +122,7 @@ public final class Node {
                 config.settings().queryThreads(),
                 this::serveReadsOn);
         if (host.cluster() == 0 && config.found()) {
+            var _ = host.takeUp(config.versions().newest());
             host.joined(loop.random().nextLong(1, Long.MAX_VALUE));
             replicas.found(Span.GROUND, RangeMeta.getDefaultInstance());
             replicas.found(Span.HOMES, RangeMeta.getDefaultInstance());

@@ -4,6 +4,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.WallClock;
 import dev.meander.server.cluster.Host;
@@ -21,6 +23,7 @@ import dev.meander.wire.Hardware;
 import dev.meander.wire.Order;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
+import dev.meander.wire.Setup;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +99,31 @@ final class NodeHost implements Host {
         services.calls().setCluster(cluster);
         // Until that is saved, a restart would give this server a new id.
         replicas.persistence().checkpointSoon(() -> {});
+    }
+
+    @Override
+    public ClusterVersion version() {
+        return services.version();
+    }
+
+    @Override
+    public boolean takeUp(int version) {
+        String unfit = services.version().learn(version);
+        if (unfit != null) {
+            refuse(unfit);
+        }
+        return unfit == null;
+    }
+
+    @Override
+    public Setup setup() {
+        return Setup.newBuilder()
+                .setRelease(Protocol.RELEASE)
+                .setOldest(config.versions().oldest())
+                .setNewest(config.versions().newest())
+                .setSaved(services.version().saved())
+                .putAllSettings(config.settings().shared())
+                .build();
     }
 
     @Override

@@ -41,6 +41,7 @@ final class Reception {
                 link,
                 request.getCall(),
                 own,
+                services.version().current(),
                 services.clock(),
                 arrival,
                 reply -> monitor.answered(link, request, reply, arrival.nanos()));
@@ -60,6 +61,9 @@ final class Reception {
         }
         if (own == 0 && !request.hasControl() && !request.hasRecovery()) {
             return Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster");
+        }
+        if (request.hasRecovery() && link.version() < services.version().current()) {
+            return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
         String reason = request.hasQuery() || request.hasFetch() ? whyNoReads : null;
         if (reason != null) {

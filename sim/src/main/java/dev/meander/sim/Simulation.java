@@ -12,6 +12,7 @@ import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
+import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.RoutingCheck;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.Workload;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** One seed's run: form a cluster, load it while faults and rebalancing go on, heal it, and check everything. */
 public final class Simulation {
     private static final long MAX_EVENTS = 20_000_000;
+
+    /** Of the runs with faults, one in so many mixes two builds. */
+    private static final int ONE_UPGRADE_IN = 8;
 
     /** The failure is null when every check passed. */
     public record Result(
@@ -52,7 +56,7 @@ public final class Simulation {
         world.limitEvents(MAX_EVENTS);
         Throwable failure = null;
         try {
-            new Simulation(world).run();
+            new Simulation(world).run(seed % ONE_UPGRADE_IN == 0);
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -61,9 +65,10 @@ public final class Simulation {
         return new Result(seed, world.fingerprint(), world.counts(), failure);
     }
 
-    private void run() {
+    private void run(boolean upgrading) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
+        Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
         cluster.startServers(profile.servers());
         cluster.machines.forEach(machine -> machine.drive.syncNanos = profile.syncNanos());
         boolean calm = profile.faults().isEmpty();
@@ -97,6 +102,9 @@ public final class Simulation {
             world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));
             if (!calm) {
                 nemesis.inject(world.pick(profile.faults()));
+            }
+            if (rollout != null) {
+                rollout.step();
             }
             if (disastrous) {
                 disaster.takeCopies();

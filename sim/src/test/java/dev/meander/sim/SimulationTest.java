@@ -52,6 +52,8 @@ class SimulationTest {
             "recovery.runs",
             "snapshots_over_merge",
             "splits_by_load",
+            "upgrade.old-build-refused",
+            "upgrade.switched",
             "writes_overloaded");
 
     @Test

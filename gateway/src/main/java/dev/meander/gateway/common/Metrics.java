@@ -98,6 +98,8 @@ public final class Metrics {
                 .filter(range -> range.getKind().equals("ground"))
                 .mapToLong(ClusterStatus.Range::getItems)
                 .sum()));
+        all.add(single("version", "The cluster version in use", status.getClusterVersion()));
+        all.add(single("notices", "Notices that status lists, such as settings that differ", status.getNoticesCount()));
         all.add(total("splits", status.getSplits()));
         all.add(total("merges", status.getMerges()));
         all.add(total("moves", status.getMoves()));
@@ -108,6 +110,14 @@ public final class Metrics {
                 "node", status.getNodesList(), node -> Labels.of("node", node.getName(), "zone", node.getZone()));
         all.add(nodes.gauge(
                 "up", "1 if the state is up", node -> node.getState().equals("up") ? 1 : 0));
+        all.add(new Family<>(
+                        "node",
+                        status.getNodesList(),
+                        node -> Labels.of("node", node.getName(), "version", node.getVersion()))
+                .gauge(
+                        "newest_cluster_version",
+                        "The newest cluster version that its release has",
+                        ClusterStatus.Node::getNewestClusterVersion));
         all.add(nodes.gauge("items", "Copies of items", ClusterStatus.Node::getItems));
         all.add(nodes.gauge("bytes", "Size of all replicas", ClusterStatus.Node::getBytes));
         all.add(nodes.gauge("replicas", "Replicas held", ClusterStatus.Node::getReplicas));

@@ -69,13 +69,10 @@ public final class Json {
                     .writeEndObject()
                     .writeBooleanProperty("serving", status.getServing())
                     .writeBooleanProperty("settled", status.getSettled())
-                    .writeBooleanProperty("current", status.getCurrent());
-            objects(
-                    json,
-                    "problems",
-                    status.getProblemsList(),
-                    problem -> json.writeStringProperty("what", problem.getWhat())
-                            .writeStringProperty("remedy", problem.getRemedy()));
+                    .writeBooleanProperty("current", status.getCurrent())
+                    .writeNumberProperty("cluster_version", status.getClusterVersion());
+            objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
+            objects(json, "notices", status.getNoticesList(), notice -> problem(json, notice));
         });
     }
 
@@ -120,11 +117,16 @@ public final class Json {
                 .writeEndObject();
     }
 
+    private static void problem(JsonGenerator json, ClusterStatus.Problem problem) {
+        json.writeStringProperty("what", problem.getWhat()).writeStringProperty("remedy", problem.getRemedy());
+    }
+
     private static void node(JsonGenerator json, ClusterStatus.Node node) {
         json.writeStringProperty("name", node.getName())
                 .writeStringProperty("zone", node.getZone())
                 .writeStringProperty("state", node.getState())
                 .writeNumberProperty("items", node.getItems())
+                .writeStringProperty("version", node.getVersion())
                 .writeStringProperty("address", node.getAddress())
                 .writeNumberProperty("bytes", node.getBytes())
                 .writeNumberProperty("replicas", node.getReplicas())

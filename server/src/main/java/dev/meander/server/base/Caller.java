@@ -7,7 +7,8 @@ import dev.meander.wire.Message;
 import java.util.function.Consumer;
 
 /** Whoever waits for the reply to one request. {@code onSent} is given that reply. */
-public record Caller(Link link, long call, long cluster, VersionClock clock, Arrival arrival, Consumer<Message> onSent)
+public record Caller(
+        Link link, long call, long cluster, int version, VersionClock clock, Arrival arrival, Consumer<Message> onSent)
         implements Consumer<Message.Builder> {
     @SuppressWarnings("ReferenceEquality") // the very same connection
     public boolean is(Link otherLink, long otherCall) {
@@ -17,6 +18,8 @@ public record Caller(Link link, long call, long cluster, VersionClock clock, Arr
     @Override
     public void accept(Message.Builder reply) {
         arrival.stamp(reply);
+        // A reply that is passed on may be from a server that knows better.
+        reply.setVersion(Math.max(version, reply.getVersion()));
         Message message =
                 reply.setCall(call).setCluster(cluster).setClock(clock.now()).build();
         if (message.getSerializedSize() <= Link.MAX_MESSAGE_BYTES) {

@@ -16,6 +16,7 @@ public record Services(
         Settings settings,
         VersionClock clock,
         Counters counters,
+        ClusterVersion version,
         WallClock wallClock,
         SharedLock layout) {
     public Services(
@@ -25,8 +26,9 @@ public record Services(
             ClusterMap map,
             Settings settings,
             VersionClock clock,
-            Counters counters) {
-        this(node, loop, calls, map, settings, clock, counters, new WallClock(loop), new SharedLock());
+            Counters counters,
+            ClusterVersion version) {
+        this(node, loop, calls, map, settings, clock, counters, version, new WallClock(loop), new SharedLock());
     }
 
     /** For people to read. */

@@ -56,6 +56,7 @@ public final class ClusterService {
                 link.send(answer.toBuilder()
                         .setCall(message.getCall())
                         .setCluster(host.cluster())
+                        .setVersion(host.version().current())
                         .build());
             }
         };
@@ -81,7 +82,7 @@ public final class ClusterService {
         return switch (request.getBodyCase()) {
             case STATUS -> Link.Access.READ;
             case LAYOUT -> Link.Access.WRITE;
-            case DRAIN -> Link.Access.ADMIN;
+            case DRAIN, UPGRADE -> Link.Access.ADMIN;
             case JOIN, REPORT, ORDERS, BODY_NOT_SET -> Link.Access.PEER;
         };
     }

@@ -9,7 +9,9 @@ import dev.meander.placement.Forecast;
 import dev.meander.placement.Policy;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -25,6 +27,7 @@ import dev.meander.wire.OrderBatch;
 import dev.meander.wire.Report;
 import dev.meander.wire.ReportReply;
 import dev.meander.wire.Server;
+import dev.meander.wire.Setup;
 import dev.meander.wire.WireKey;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,7 @@ final class Controller {
     private final Planning planning;
     private final Statuses statuses;
     private final ClockSurvey clocks;
+    private final Upgrade upgrade;
     private long queueEndNanos;
     private boolean loggingImport;
 
@@ -56,6 +60,7 @@ final class Controller {
         epoch = host.loop().random().nextLong();
         roster = new Roster(host);
         clocks = new ClockSurvey(host);
+        upgrade = new Upgrade(host, roster);
         ledger = new Ledger(host, policy);
         planning = new Planning(host, policy, roster, ledger, executeHere);
         statuses = new Statuses(host, roster, ledger, planning::settled);
@@ -69,21 +74,30 @@ final class Controller {
     /** Replies once, at once or later. */
     void answer(ControlRequest request, Consumer<Message> reply) {
         switch (request.getBodyCase()) {
-            case JOIN -> reply.accept(join(request.getJoin().getServer()));
+            case JOIN ->
+                reply.accept(
+                        join(request.getJoin().getServer(), request.getJoin().getSetup()));
             case REPORT -> reply.accept(report(request.getReport()));
             case STATUS -> statuses.answer(request.getStatus(), reply);
             case DRAIN -> reply.accept(drain(request.getDrain()));
+            case UPGRADE -> reply.accept(upgrade.answer());
             case LAYOUT -> layout(request.getLayout(), reply);
             case ORDERS, BODY_NOT_SET ->
                 reply.accept(failed(Failure.Code.INVALID, "not a request that the control range knows"));
         }
     }
 
-    private Message join(Server server) {
+    private Message join(Server server, Setup setup) {
         if (server.getId() == 0
                 || server.getName().isEmpty()
                 || server.getAddress().isEmpty()) {
             return failed(Failure.Code.INVALID, "a server needs an id, a name and an address to join");
+        }
+        Versions known = new Versions(setup.getOldest(), setup.getNewest());
+        String unfit =
+                ClusterVersion.whyUnfit(known, "the cluster", host.version().current());
+        if (unfit != null) {
+            return failed(Failure.Code.INVALID, unfit);
         }
         JoinReply.Builder reply =
                 JoinReply.newBuilder().setCluster(host.cluster()).setServersUp(roster.up());

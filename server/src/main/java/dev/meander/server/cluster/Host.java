@@ -3,6 +3,7 @@ package dev.meander.server.cluster;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.WallClock;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.wire.Command;
@@ -14,6 +15,7 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
+import dev.meander.wire.Setup;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,6 +43,13 @@ public interface Host {
     long cluster();
 
     void joined(long cluster);
+
+    ClusterVersion version();
+
+    /** Raises its cluster version to this. False if its build lacks that, in which case the node has stopped for good. */
+    boolean takeUp(int version);
+
+    Setup setup();
 
     /** Stops the node for good, with a message for the operator. */
     void refuse(String reason);

@@ -87,11 +87,13 @@ final class Membership {
 
     private void join() {
         String seed = seeds.get(nextSeed % seeds.size());
-        ask(seed, JoinRequest.newBuilder().setServer(host.self()), message -> {
+        ask(seed, JoinRequest.newBuilder().setServer(host.self()).setSetup(host.setup()), message -> {
             JoinReply reply = message.getControlReply().getJoin();
             long now = host.loop().nanos();
             dueNanos = now + reply.getWaitMs() * Timing.MILLI;
-            if (reply.getEnrolled()) {
+            if (message.getFailure().getCode() == Failure.Code.INVALID && message.getCall() != 0) {
+                refuse(message.getFailure().getMessage());
+            } else if (reply.getEnrolled() && host.takeUp(message.getVersion())) {
                 host.joined(reply.getCluster());
                 host.map().learn(reply.getMap());
                 greeted = true;

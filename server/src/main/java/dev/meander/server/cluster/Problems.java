@@ -223,13 +223,13 @@ final class Problems {
         }
     }
 
-    private static String some(List<?> all) {
+    static String some(List<?> all) {
         String named =
                 String.join(", ", all.stream().limit(NAMED).map(String::valueOf).toList());
         return all.size() > NAMED ? named + " and " + (all.size() - NAMED) + " more" : named;
     }
 
-    private static Problem problem(String what, String remedy) {
+    static Problem problem(String what, String remedy) {
         return Problem.newBuilder().setWhat(what).setRemedy(remedy).build();
     }
 }

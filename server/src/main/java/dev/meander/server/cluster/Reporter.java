@@ -88,7 +88,7 @@ final class Reporter {
         }
         if (send) {
             waiting = true;
-            host.addBrokenLinks(report);
+            host.addBrokenLinks(report.setSetup(host.setup()));
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }

@@ -9,6 +9,7 @@ import dev.meander.wire.DiskState;
 import dev.meander.wire.Hardware;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
+import dev.meander.wire.Setup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,13 @@ final class Roster {
 
     private record Proposal(Server server, long nanos) {}
 
+    /** A server's last report to this leader. Before the first, the setup is empty. */
+    record Heard(Server server, Setup setup, long nanos) {
+        boolean hasReported() {
+            return setup.getNewest() != 0;
+        }
+    }
+
     private static final class Member {
         Server server;
         long heardNanos;
@@ -38,6 +46,7 @@ final class Roster {
 
         DiskState disk = DiskState.getDefaultInstance();
         Hardware hardware = Hardware.getDefaultInstance();
+        Setup setup = Setup.getDefaultInstance();
         double work;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
@@ -182,6 +191,14 @@ final class Roster {
                 .toList();
     }
 
+    /** Of every server that holds a name, running or not. */
+    List<Heard> lastHeard() {
+        return inOrder.stream()
+                .filter(member -> holdsItsName(member.server))
+                .map(member -> new Heard(member.server, member.setup, member.heard ? member.heardNanos : 0))
+                .toList();
+    }
+
     /** A range's id, once for each server that is up and has a damaged copy of it. */
     Multiset<Long> quarantined() {
         long now = host.loop().nanos();
@@ -277,6 +294,7 @@ final class Roster {
         member.detoured = report.getDetouredList();
         member.relayedTo = report.getRelayedToList();
         member.hardware = report.getHardware();
+        member.setup = report.getSetup();
         member.full = report.getFull();
         member.disk = report.getDisk();
         if (isConfirmed(member)) {

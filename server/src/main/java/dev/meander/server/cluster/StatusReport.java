@@ -13,6 +13,7 @@ import dev.meander.wire.DiskState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Server;
+import dev.meander.wire.Setup;
 import dev.meander.wire.StatusRequest;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,6 +53,16 @@ final class StatusReport {
                                 .setZone(server.getZone())
                                 .setAddress(server.getAddress())
                                 .setState("unknown")));
+    }
+
+    void addSetups(List<Roster.Heard> heard, int clusterVersion) {
+        heard.forEach(server -> describe(server.server().getId(), server.setup()));
+        status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion));
+    }
+
+    private void describe(long node, Setup setup) {
+        nodes.computeIfPresent(
+                node, (_, line) -> line.setVersion(setup.getRelease()).setNewestClusterVersion(setup.getNewest()));
     }
 
     /** Once every range has been added, and inspected for problems. */
@@ -95,6 +106,8 @@ final class StatusReport {
         StatusReport report = new StatusReport(host.config().settings().placement(), servers);
         ranges.forEach(report::add);
         report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
+        report.describe(host.self().getId(), host.setup());
+        report.status.setClusterVersion(host.version().current());
         List<ClusterStatus.Problem> own = new Problems(
                         report.policy, servers, List.of(), Map.of(host.self().getId(), host.diskState()))
                 .ofDisks();

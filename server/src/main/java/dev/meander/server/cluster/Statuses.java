@@ -68,6 +68,7 @@ final class Statuses {
         heardNanos = host.loop().nanos() - quietMillis * Timing.MILLI;
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
+        report.addSetups(roster.lastHeard(), host.version().current());
         Problems problems = new Problems(policy, servers, roster.brokenLinks(), roster.unconfirmed());
         Multiset<Long> quarantined = roster.quarantined();
         ledger.view(view -> Slices.each(

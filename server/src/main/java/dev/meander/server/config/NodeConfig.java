@@ -1,5 +1,7 @@
 package dev.meander.server.config;
 
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Versions;
 import java.util.List;
 
 /**
@@ -8,6 +10,7 @@ import java.util.List;
  * @param zone empty when none is given
  * @param join addresses of other servers; may include its own
  * @param found whether an empty disk founds a new cluster rather than joining one
+ * @param versions the cluster versions that it has: this build's, unless it stands in for another in a test
  */
 public record NodeConfig(
         String name,
@@ -16,4 +19,16 @@ public record NodeConfig(
         String advertise,
         List<String> join,
         boolean found,
-        Settings settings) {}
+        Settings settings,
+        Versions versions) {
+    public NodeConfig(
+            String name,
+            String zone,
+            String listen,
+            String advertise,
+            List<String> join,
+            boolean found,
+            Settings settings) {
+        this(name, zone, listen, advertise, join, found, settings, Protocol.SERVERS.versions);
+    }
+}

@@ -4,12 +4,19 @@ import com.google.common.primitives.Longs;
 import dev.meander.placement.Policy;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** The value of every {@link Setting}. */
 public final class Settings {
     /** A range is in memory whole or not at all, so it splits before it takes too much of that. */
     private static final int MIN_RANGES_IN_MEMORY = 8;
+
+    /** These may rightly differ between servers. */
+    private static final Set<Setting> OF_THE_MACHINE =
+            EnumSet.of(Setting.THREADS, Setting.MEMORY_MB, Setting.SNAPSHOT_MB_PER_S, Setting.WRITES_MAX_PENDING);
 
     private final Map<Setting, Long> values = new EnumMap<>(Setting.class);
 
@@ -35,6 +42,17 @@ public final class Settings {
     public long get(Setting setting) {
         Long value = values.get(setting);
         return value == null ? setting.byDefault : value;
+    }
+
+    /** By key, those that are not at their defaults and should be the same on every server. */
+    public Map<String, Long> shared() {
+        Map<String, Long> shared = new TreeMap<>();
+        values.forEach((setting, value) -> {
+            if (value != setting.byDefault && !OF_THE_MACHINE.contains(setting)) {
+                shared.put(setting.key, value);
+            }
+        });
+        return shared;
     }
 
     /** For the settings that are milliseconds. */

@@ -2,9 +2,7 @@ package dev.meander.server.range;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import dev.meander.raft.Raft;
-import dev.meander.server.base.Protos;
 import dev.meander.server.range.Replica.Status;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
@@ -57,7 +55,7 @@ final class Applier {
             LogEntry entry = raft.entry(applied + 1);
             Command command = leadership == null ? null : leadership.proposed(applied + 1);
             if (command == null) {
-                command = Protos.parseInPlace(Command.parser(), entry.getCommand());
+                command = Commands.of(entry);
             }
             if (changesRows(command) && (!memory.prepare(replica, command, nowNanos) || store.isBacklogged())) {
                 return;
@@ -133,13 +131,13 @@ final class Applier {
         public void apply(Changes changes) {
             long bytes = 0;
             for (long index = applied + 1; index <= raft.commit() && bytes < MAX_JOB_BYTES; index++) {
-                ByteString entry = raft.entry(index).getCommand();
-                Command command = Protos.parseInPlace(Command.parser(), entry);
+                LogEntry entry = raft.entry(index);
+                Command command = Commands.of(entry);
                 if (!command.hasSteps() && !command.hasHome()) {
                     return;
                 }
                 results.add(applyToRows(command, changes));
-                bytes += entry.size();
+                bytes += entry.getCommand().size();
             }
         }
 

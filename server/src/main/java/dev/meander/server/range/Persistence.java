@@ -141,6 +141,7 @@ public final class Persistence implements ReplicaHost.Store {
         if (!onSynced.isEmpty()) {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
+            batch.setVersion(services.version().current());
             disk.append(batch.build().toByteArray(), () -> callbacks.forEach(Runnable::run));
             batch = LogBatch.newBuilder();
             onSynced = new ArrayList<>();
@@ -184,6 +185,11 @@ public final class Persistence implements ReplicaHost.Store {
             }
         }
         changed.clear();
+        int version = services.version().current();
+        if (services.version().saved() < version) {
+            identityChanged = true;
+            callbacks.add(() -> services.version().setSaved(version));
+        }
         saveNode();
         callbacks.addAll(onDurable);
         onDurable = new ArrayList<>();
@@ -232,6 +238,7 @@ public final class Persistence implements ReplicaHost.Store {
             identityChanged = false;
             NodeRecord.Builder node = NodeRecord.newBuilder()
                     .setFormat(SavedState.FORMAT)
+                    .setVersion(services.version().current())
                     .setNode(services.node())
                     .setCluster(cluster);
             rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));

@@ -41,8 +41,10 @@ public record SavedState(
     public static SavedState read(Disk.Recovered recovered, RandomGenerator random) {
         Map<Long, List<RaftState>> logged = new HashMap<>();
         DiskHistory history = DiskHistory.getDefaultInstance();
+        int version = 0;
         for (byte[] bytes : recovered.batches()) {
             LogBatch batch = Protos.parse(LogBatch.parser(), bytes);
+            version = Math.max(version, batch.getVersion());
             history = batch.hasHistory() ? batch.getHistory() : history;
             for (LogBatch.Record record : batch.getRecordsList()) {
                 logged.computeIfAbsent(record.getRange(), range -> new ArrayList<>())
@@ -92,6 +94,7 @@ public record SavedState(
         if (history.getSerial() > node.getHistory().getSerial()) {
             node = node.toBuilder().setHistory(history).build();
         }
+        node = node.toBuilder().setVersion(Math.max(version, node.getVersion())).build();
         return new SavedState(node, servers, replicas, removed, pendingRecords);
     }
 }

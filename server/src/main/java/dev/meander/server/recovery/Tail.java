@@ -1,6 +1,6 @@
 package dev.meander.server.recovery;
 
-import dev.meander.server.base.Protos;
+import dev.meander.server.range.Commands;
 import dev.meander.wire.Command;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RangeDescriptor;
@@ -25,7 +25,7 @@ final class Tail {
     Tail(ReplicaRecord record, LongFunction<@Nullable ReplicaRecord> neighbours) {
         range = record.getRange();
         for (LogEntry entry : record.getRaft().getEntriesList()) {
-            Command command = Protos.parseInPlace(Command.parser(), entry.getCommand());
+            Command command = Commands.of(entry);
             if (entry.hasMembers()) {
                 range = range.toBuilder()
                         .setMembers(entry.getMembers())

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Settings;
@@ -21,6 +23,8 @@ import dev.meander.sim.world.SimSetAside;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,10 @@ public final class Machine {
     private NodeConfig config;
     private @Nullable Running running;
     private int outages = 1;
+    private Consumer<Machine> onStart = _ -> {};
+    private BiConsumer<Machine, String> onRefusal = (machine, reason) -> {
+        throw new Violation("server refuses to run", machine + ": " + reason);
+    };
     /** A server may give up its disk only if that has gone back in time, has been drained, or a recovery has run. */
     boolean mayRebuild;
     /** Another disk has had its name, so it may be given up too, but only once no range names it. */
@@ -98,17 +106,50 @@ public final class Machine {
         }
         SimLoop loop = new SimLoop(computer);
         SimDisk disk = new SimDisk(loop, drive);
-        Node node = new Node(config, loop, network.attach(loop), disk, new Owner(loop));
+        Node node;
+        try {
+            node = new Node(config, loop, network.attach(loop), disk, new Owner(loop));
+        } catch (ClusterVersion.UnfitBuildException e) {
+            network.kill(loop, false);
+            outages++;
+            onRefusal.accept(this, e.toString());
+            start();
+            return;
+        }
         running = new Running(loop, disk, node);
         node.start();
         world.trace(() -> computer + " starts as node " + node.host().self().getId());
         configure(config.settings());
+        onStart.accept(this);
+    }
+
+    /** The cluster versions that it has from its next start. */
+    public Versions build() {
+        return config.versions();
+    }
+
+    /** For its later starts. A server that refuses to run is started again once {@code onRefusal} has been told why. */
+    public void install(Versions build, Consumer<Machine> onStart, BiConsumer<Machine, String> onRefusal) {
+        this.onStart = onStart;
+        this.onRefusal = onRefusal;
+        reconfigure(config.found(), config.settings(), build);
     }
 
     /** For its later starts, none of which founds a cluster. */
     public void configure(Settings settings) {
+        reconfigure(false, settings, config.versions());
+    }
+
+    private void reconfigure(boolean found, Settings settings, Versions build) {
         config = new NodeConfig(
-                config.name(), config.zone(), config.listen(), config.advertise(), config.join(), false, settings);
+                config.name(),
+                config.zone(),
+                config.listen(),
+                config.advertise(),
+                config.join(),
+                found,
+                settings,
+                build);
     }
 
     /** Pauses the running process until the result is run. */
@@ -192,7 +233,11 @@ public final class Machine {
 
         @Override
         public void refuse(String reason) {
-            throw new Violation("server refuses to run", computer + ": " + reason);
+            onRefusal.accept(Machine.this, reason);
+            if (loop.alive()) {
+                stop(false);
+                world.after(10 * MILLIS, Machine.this::start);
+            }
         }
     }
 }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class SimCluster {
     public final List<SimClient> clients = new ArrayList<>();
     public final Settings settings;
     private final int zones;
+    private Consumer<Machine> equip = _ -> {};
     private final ClusterMap everKnown = new ClusterMap(0);
 
     /** With no zones, the servers are given none. */
@@ -63,8 +65,14 @@ public final class SimCluster {
         String address = computer.address();
         NodeConfig config = new NodeConfig(computer.name(), zone, address, address, seeds(), index == 0, settings);
         Machine machine = new Machine(world, network, computer, config, this::everKnown);
+        equip.accept(machine);
         machines.add(machine);
         return machine;
+    }
+
+    /** Prepares each later server for its first start. */
+    public void equip(Consumer<Machine> equip) {
+        this.equip = equip;
     }
 
     /** Starts this many more servers at once. */

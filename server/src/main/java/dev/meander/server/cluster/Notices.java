@@ -1,0 +1,85 @@
+package dev.meander.server.cluster;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import dev.meander.wire.ClusterStatus.Problem;
+import dev.meander.wire.Server;
+import dev.meander.wire.Setup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * What is odd about how a cluster is set up. Unlike {@link Problems}, these do not hold up a rolling restart, in the
+ * middle of which most of them are to be expected.
+ */
+final class Notices {
+    private final List<Roster.Heard> reported;
+    private final List<Problem> notices = new ArrayList<>();
+
+    private Notices(List<Roster.Heard> servers) {
+        reported = servers.stream().filter(Roster.Heard::hasReported).toList();
+    }
+
+    static List<Problem> of(List<Roster.Heard> servers, int clusterVersion) {
+        Notices found = new Notices(servers);
+        found.addIfDiffering("Servers run different releases", Setup::getRelease, "Finish the upgrade, or go back.");
+        if (!servers.isEmpty()
+                && servers.stream().allMatch(server -> server.setup().getNewest() > clusterVersion)) {
+            found.notices.add(Problems.problem(
+                    "Every server has a cluster version after " + clusterVersion + ", which is still in use.",
+                    "Run `meander upgrade` once you are sure of this release. There is no way back from that."));
+        }
+        found.addSettings();
+        found.addSingleZone(servers);
+        return found.notices;
+    }
+
+    private void addSettings() {
+        Set<String> keys = new TreeSet<>();
+        reported.forEach(server -> keys.addAll(server.setup().getSettingsMap().keySet()));
+        for (String key : keys) {
+            addIfDiffering(
+                    "Servers differ in " + key,
+                    setup -> setup.containsSettings(key) ? Long.toString(setup.getSettingsOrThrow(key)) : "the default",
+                    "Restart them, one at a time, with the same value.");
+        }
+    }
+
+    private void addIfDiffering(String what, Function<Setup, String> property, String remedy) {
+        Map<String, List<String>> names = reported.stream()
+                .collect(groupingBy(
+                        server -> property.apply(server.setup()),
+                        TreeMap::new,
+                        mapping(server -> server.server().getName(), toList())));
+        if (names.size() > 1) {
+            String who = names.entrySet().stream()
+                    .map(group -> group.getKey() + " on "
+                            + Problems.some(group.getValue().stream().sorted().toList()))
+                    .collect(joining("; "));
+            notices.add(Problems.problem(what + ": " + who + ".", remedy));
+        }
+    }
+
+    /** With two zones, the ranges that share one are a problem. Servers that are given no zone fail apart. */
+    private void addSingleZone(List<Roster.Heard> servers) {
+        List<String> zones = servers.stream()
+                .map(Roster.Heard::server)
+                .filter(server -> server.getState() == Server.State.ACTIVE)
+                .map(Server::getZone)
+                .toList();
+        if (zones.size() > 1 && !zones.getFirst().isEmpty() && Set.copyOf(zones).size() == 1) {
+            notices.add(Problems.problem(
+                    "All " + zones.size() + " servers are in zone " + zones.getFirst()
+                            + ", whose loss would take every copy.",
+                    "Put servers in three zones. If they share nothing that can fail, give them no zone."));
+        }
+    }
+}
