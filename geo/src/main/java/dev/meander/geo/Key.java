@@ -28,6 +28,11 @@ public record Key(long cell, long hash) implements Comparable<Key> {
         return compareTo(other) < 0;
     }
 
+    /** The least key after this one. */
+    public Key next() {
+        return hash == Long.MAX_VALUE ? new Key(cell + 1, 0) : new Key(cell, hash + 1);
+    }
+
     public static Key min(Key a, Key b) {
         return a.isBefore(b) ? a : b;
     }

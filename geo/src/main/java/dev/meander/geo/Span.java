@@ -7,6 +7,11 @@ public record Span(Key start, Key end) {
     public static final Span CONTROL = new Span(Key.CONTROL, Key.END);
     public static final Span ALL = new Span(Key.FIRST, Key.END);
 
+    /** That key alone. */
+    public static Span of(Key key) {
+        return new Span(key, key.next());
+    }
+
     public boolean isEmpty() {
         return !start.isBefore(end);
     }

@@ -60,6 +60,16 @@ public final class Changes {
     private int rows;
     private long bytes;
     private long liveBytes;
+    private long number;
+
+    /** Of the checkpoint that will hold these changes, as the server counts them. */
+    public long number() {
+        return number;
+    }
+
+    public void setNumber(long number) {
+        this.number = number;
+    }
 
     /** Copies both arrays. */
     public void putRow(Key key, byte[] name, byte[] value) {

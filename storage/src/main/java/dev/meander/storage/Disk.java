@@ -58,6 +58,21 @@ public interface Disk {
     <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged);
 
     /**
+     * As {@link #read}, for a few blocks' worth of rows that somebody waits for. It sees every checkpoint that is durable
+     * and perhaps later ones, and waits for none.
+     */
+    <T extends RowReader> void readStored(List<Span> spans, T reader, Consumer<T> done, Runnable damaged);
+
+    /** What the span's rows take on the disk, dead ones included, to within a few blocks. Any thread may ask. */
+    long bytesIn(Span span);
+
+    /** The span with the keys on each side that reading it would fetch anyway. Any thread may ask. */
+    Span blocksAround(Span span);
+
+    /** The memory that the indexes of the blocks take. */
+    long indexBytes();
+
+    /**
      * Sets the one listener, which hears of the keys of each block of rows that fails its checksum. They cannot be read
      * until {@link Changes#deleteRows} has erased them. All other keys are unharmed.
      */

@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -157,6 +158,26 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
         workers.onStoreThread(() -> store.read(span, reader, () -> done.accept(reader), damaged));
+    }
+
+    @Override
+    public <T extends RowReader> void readStored(List<Span> spans, T reader, Consumer<T> done, Runnable damaged) {
+        store.readStored(spans, reader, () -> done.accept(reader), damaged);
+    }
+
+    @Override
+    public long bytesIn(Span span) {
+        return store.latest().bytesIn(span);
+    }
+
+    @Override
+    public Span blocksAround(Span span) {
+        return store.latest().blocksAround(span);
+    }
+
+    @Override
+    public long indexBytes() {
+        return store.latest().indexBytes();
     }
 
     @Override

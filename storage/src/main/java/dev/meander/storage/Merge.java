@@ -21,6 +21,9 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
     /** Wide, because only span reads pay for the number of runs, while every row pays for each level. */
     static final int WIDTH = 16;
 
+    /** Larger runs are left to a sweep, so that the index of one always fits an array. */
+    private static final long MOST_MERGED_BYTES = 8L << 30;
+
     private static final int PROGRESS_ROWS = 1024;
     private static final int PROGRESS_BYTES = 1 << 20;
 
@@ -46,7 +49,7 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
                     && runs.damageOf(start - 1).isEmpty()) {
                 start--;
             }
-            if (end - start >= WIDTH) {
+            if (end - start >= WIDTH && runs.between(start, end).bytes() < MOST_MERGED_BYTES) {
                 due.add(of(runs, start, end, Span.ALL, level + 1));
             }
         }

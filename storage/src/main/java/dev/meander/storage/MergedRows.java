@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class MergedRows {
     private static final PackedRow NO_ROW = PackedRow.at(new byte[PackedRow.HEADER_BYTES], 0);
 
+    /** Neighbouring blocks are read together, up to this much. */
+    private static final int READ_BYTES = 64 << 10;
+
+    private static final byte[] EMPTY = {};
+
     private final SpanSet lost = new SpanSet();
 
     // A binary heap. PriorityQueue cannot replace its top, and took twice the comparisons.
@@ -21,13 +26,19 @@ final class MergedRows {
     MergedRows(List<Run> runs, SpanSet visible) {
         heap = new Cursor[runs.size()];
         Culls culls = new Culls();
+        List<Span> spans = visible.spans();
         for (Run run : runs.reversed()) {
-            Cursor cursor = new Cursor(run, size, visible.spans(), culls);
+            Cursor cursor = new Cursor(run, size, spans, culls);
             if (cursor.nextSpan() && cursor.advance()) {
                 heap[size++] = cursor;
             }
-            run.erased.forEach(visible::remove);
             culls = culls.with(run.culls);
+            for (Span erased : run.erased) {
+                if (visible.overlaps(erased)) {
+                    visible.remove(erased);
+                    spans = visible.spans();
+                }
+            }
         }
         Arrays.sort(heap, 0, size);
     }
@@ -79,8 +90,8 @@ final class MergedRows {
         Key start = Key.FIRST;
         Key end = Key.FIRST;
         int nextBlock;
-        byte[] block = {};
-        byte[] spare = {};
+        byte[] block = EMPTY;
+        byte[] spare = EMPTY;
         int blockBytes;
         int at;
         PackedRow row = NO_ROW;
@@ -135,21 +146,32 @@ final class MergedRows {
             blockBytes = 0;
             // No block is read unless it may hold a row that is wanted, so damage elsewhere does no harm.
             while (nextBlock < run.blocks()) {
-                Span keys = run.keysOf(nextBlock);
-                if (!keys.start().isBefore(end)) {
-                    if (!nextSpan()) {
+                if (!run.mayHold(nextBlock, start, end)) {
+                    if (run.endsBefore(nextBlock, end)) {
+                        nextBlock++;
+                    } else if (!nextSpan()) {
                         return false;
                     }
                     continue;
                 }
-                int bytes = run.blockBytes(nextBlock);
-                if (block.length < bytes) {
-                    block = new byte[bytes + 2048];
+                int to = nextBlock + 1;
+                while (to < run.blocks()
+                        && run.bytesOf(nextBlock, to + 1) <= READ_BYTES
+                        && run.mayHold(to, start, end)) {
+                    to++;
                 }
-                if (run.readBlock(nextBlock++, block)) {
-                    blockBytes = bytes;
+                int bytes = run.bytesOf(nextBlock, to);
+                if (block.length < bytes) {
+                    block = new byte[Math.max(bytes, Math.min(2 * block.length, READ_BYTES))];
+                }
+                int sound = run.readBlocks(nextBlock, to, block);
+                if (sound > nextBlock) {
+                    blockBytes = run.bytesOf(nextBlock, sound);
+                    nextBlock = sound;
                     return true;
                 }
+                Span keys = run.keysOf(nextBlock++);
+
                 visible.forEach(wanted -> lost.add(wanted.intersect(keys)));
             }
             return false;

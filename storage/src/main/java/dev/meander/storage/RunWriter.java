@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Writes a {@link Run}. Closing it unfinished deletes the file. */
 final class RunWriter implements AutoCloseable {
-    private static final int BLOCK_BYTES = 32 << 10;
+    /** The least that a read of cold rows fetches. The index takes 32 bytes of memory for each. */
+    private static final int BLOCK_BYTES = 4 << 10;
 
     /** Whole, aligned pieces of this size let Linux cache the file in large pages. */
     private static final int WRITE_BYTES = 256 << 10;
@@ -34,6 +37,14 @@ final class RunWriter implements AutoCloseable {
     private int blockBytes;
     private int lastRow;
     private int blocks;
+    private long lastCell;
+
+    private final ByteArrayOutputStream marks = new ByteArrayOutputStream();
+
+    /** For each block, how many marks there are up to its last. */
+    private final IntStream.Builder markCounts = IntStream.builder();
+
+    private int groundMarks;
     private long length;
     private boolean finished;
 
@@ -75,14 +86,20 @@ final class RunWriter implements AutoCloseable {
         if (blockBytes > 0) {
             endBlock();
         }
-        ByteBuffer rest = ByteBuffer.allocate(tail.size() + slots * Run.SPAN_BYTES + Run.TRAILER_BYTES);
+        // Ground is read by the block, and nearly all of it is in slices: marks would spare no read there.
+        int dropped = level == Run.SLICE ? groundMarks : 0;
+        int markBytes = marks.size() - Character.BYTES * dropped;
+        ByteBuffer rest = ByteBuffer.allocate(
+                tail.size() + slots * Run.SPAN_BYTES + (blocks + 1) * Integer.BYTES + markBytes + Run.TRAILER_BYTES);
         rest.put(tail.toByteArray());
         for (Span span : erased) {
             rest.putLong(span.start().cell()).putLong(span.start().hash());
             rest.putLong(span.end().cell()).putLong(span.end().hash());
         }
-        rest.put(culled).position(rest.capacity() - Run.TRAILER_BYTES);
-        rest.putLong(id).putInt(level).putInt(blocks).putInt(slots);
+        rest.put(culled).position(tail.size() + slots * Run.SPAN_BYTES);
+        markCounts.build().forEach(count -> rest.putInt(Math.max(0, count - dropped)));
+        rest.put(marks.toByteArray(), Character.BYTES * dropped, markBytes).putInt(markBytes / Character.BYTES);
+        rest.putLong(id).putInt(level).putInt(blocks).putInt(slots | Run.HAS_MARKS);
         rest.putInt(Checksum.of(rest.array(), rest.position()));
         write(rest.array(), rest.capacity());
         drain();
@@ -109,8 +126,23 @@ final class RunWriter implements AutoCloseable {
                 .putLong(length)
                 .putInt(Checksum.of(block, blockBytes))
                 .array());
+        mark(last.cell);
         blocks++;
         blockBytes = 0;
+    }
+
+    private void mark(long highestCell) {
+        ByteBuffer own = ByteBuffer.allocate(Character.BYTES * (lastRow / PackedRow.HEADER_BYTES + 1));
+        for (int at = 0; at < blockBytes; ) {
+            PackedRow row = PackedRow.at(block, at);
+            own.putChar(Marks.of(row.cell, lastCell, highestCell));
+            at = row.end();
+        }
+        marks.write(own.array(), 0, own.position());
+        int count = marks.size() / Character.BYTES;
+        markCounts.add(count);
+        groundMarks = highestCell < Key.FIRST_HOME.cell() ? count : groundMarks;
+        lastCell = highestCell;
     }
 
     private void write(byte[] bytes, int count) throws IOException {

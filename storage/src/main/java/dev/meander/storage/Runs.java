@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.io.IOException;
@@ -36,6 +37,36 @@ record Runs(List<Run> list) {
 
     long bytes() {
         return list.stream().mapToLong(Run::bytes).sum();
+    }
+
+    /** See {@link Disk#bytesIn}. */
+    long bytesIn(Span span) {
+        long bytes = 0;
+        for (Run run : list) {
+            bytes += run.bytesIn(span);
+        }
+        return bytes;
+    }
+
+    /** See {@link Disk#blocksAround}. */
+    Span blocksAround(Span span) {
+        Key start = Key.FIRST;
+        Key end = Key.END;
+        for (Run run : list) {
+            int first = run.firstBlockFrom(span.start());
+            start = first == 0 ? start : Key.max(start, run.keyAfter(first - 1));
+            int last = run.firstBlockFrom(span.end());
+            if (last > 0 && run.keyAfter(last - 1).equals(span.end())) {
+                end = span.end();
+            } else if (last < run.blocks()) {
+                end = Key.min(end, run.keyAfter(last));
+            }
+        }
+        return new Span(start, end);
+    }
+
+    long indexBytes() {
+        return list.stream().mapToLong(Run::indexBytes).sum();
     }
 
     Runs between(int from, int to) {
@@ -99,8 +130,8 @@ record Runs(List<Run> list) {
      * Returns the spans of the bad blocks that it met. Unless it is to {@code salvage}, it stops at the first, having
      * given no row that the block may have overridden.
      */
-    List<Span> read(Span span, Disk.RowReader reader, boolean salvage) {
-        MergedRows rows = new MergedRows(list, new SpanSet(List.of(span)));
+    List<Span> read(List<Span> spans, Disk.RowReader reader, boolean salvage) {
+        MergedRows rows = new MergedRows(list, new SpanSet(spans));
         for (PackedRow row = rows.next(); row != null && (salvage || rows.isWhole()); row = rows.next()) {
             if (!row.isDeletion()) {
                 reader.row(row.key(), row.name(), row.value());

@@ -61,11 +61,11 @@ final class Scrub {
     }
 
     private int read(Run run) {
-        int bytes = run.blockBytes(block);
+        int bytes = run.bytesOf(block, block + 1);
         if (buffer.length < bytes) {
             buffer = new byte[2 * bytes];
         }
-        var _ = run.readBlock(block, buffer);
+        var _ = run.readBlocks(block, block + 1, buffer);
         return bytes;
     }
 }

@@ -33,6 +33,10 @@ final class Store {
     private final Map<Integer, Merging> merging = new HashMap<>();
 
     private Runs runs;
+
+    /** The same runs, for other threads. */
+    private volatile CommittedRuns committed;
+
     private Consumer<Span> onDamage = span -> {};
     private SpanSet reportedDamage = new SpanSet();
     private long nextMergeNanos = System.nanoTime();
@@ -53,6 +57,7 @@ final class Store {
         this.space = space;
         this.reporter = reporter;
         this.workers = workers;
+        this.committed = publish(runs);
         this.sweep = new Sweep(runs, leastSliceBytes, new SplittableRandom(), System.nanoTime());
     }
 
@@ -88,7 +93,8 @@ final class Store {
         Runs held = files.hold(runs);
         workers.read(
                 () -> {
-                    boolean whole = held.read(span, reader, reader.salvages()).isEmpty();
+                    boolean whole =
+                            held.read(List.of(span), reader, reader.salvages()).isEmpty();
                     if (whole) {
                         // From here, since the store's thread may be busy with a checkpoint.
                         reporter.deliver(List.of(done));
@@ -102,6 +108,31 @@ final class Store {
                         reporter.deliver(List.of(damaged));
                     }
                 });
+    }
+
+    /** On any thread. Its files may be gone by now, so only its indexes may be used. */
+    Runs latest() {
+        return committed.runs;
+    }
+
+    /** As {@link #read}, but on any thread, and of whichever commit is the latest when the read begins. */
+    void readStored(List<Span> spans, Disk.RowReader reader, Runnable done, Runnable damaged) {
+        workers.readBlocks(() -> {
+            CommittedRuns held = committed;
+            while (!held.enter()) {
+                held = committed;
+            }
+            boolean whole = held.runs.read(spans, reader, false).isEmpty();
+            held.leave();
+            if (whole) {
+                reporter.deliver(List.of(done));
+            } else {
+                workers.onStoreThread(() -> {
+                    reportDamage();
+                    reporter.deliver(List.of(damaged));
+                });
+            }
+        });
     }
 
     /** Takes the scrub's next step, unless the last one is still under way. */
@@ -209,8 +240,16 @@ final class Store {
         files.release(stack);
         files.release(runs);
         runs = next;
+        CommittedRuns former = committed;
+        committed = publish(next);
+        former.leave();
         // Keys that have been erased are news again if another block of theirs goes bad.
         reportDamage();
+    }
+
+    private CommittedRuns publish(Runs stack) {
+        files.hold(stack);
+        return new CommittedRuns(stack, () -> workers.onStoreThread(() -> files.release(stack)));
     }
 
     private void reportDamage() {

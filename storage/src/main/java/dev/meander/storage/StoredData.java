@@ -66,7 +66,7 @@ public final class StoredData implements AutoCloseable {
     /** Gives the reader every row that is left. Returns the spans in which rows may be missing or out of date. */
     public List<Span> read(Span span, Disk.RowReader reader) throws IOException {
         try {
-            return runs.read(span, reader, true);
+            return runs.read(List.of(span), reader, true);
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
         }

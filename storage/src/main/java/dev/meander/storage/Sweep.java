@@ -150,7 +150,7 @@ final class Sweep {
         while (low < high) {
             long middle = (low + high) >>> 1;
             Span span = new Span(start, new Key(middle, 0));
-            if (inputs.list().stream().mapToLong(run -> run.bytesIn(span)).sum() < wanted) {
+            if (inputs.bytesIn(span) < wanted) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 final class Workers {
     /** A server asks for few reads at a time: some loads, and the snapshots that it sends. */
     private static final int READ_THREADS = 4;
+
+    /** Each has one small read at the device, and an SSD needs many at once to reach its speed. */
+    private static final int BLOCK_THREADS = 32;
 
     interface Outcome<T> {
         void accept(T result) throws IOException;
@@ -22,6 +27,17 @@ final class Workers {
             Thread.ofPlatform().name("disk-store").daemon().factory());
     private final ExecutorService reads = Executors.newFixedThreadPool(
             READ_THREADS, Thread.ofPlatform().name("disk-read-", 1).daemon().factory());
+
+    /** This kind of pool wakes the thread that slept last, so a light load keeps to a few warm ones. */
+    private final ExecutorService blockReads = new ForkJoinPool(
+            BLOCK_THREADS,
+            pool -> {
+                ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+                thread.setName("disk-block");
+                return thread;
+            },
+            null,
+            true);
 
     /** Its callers bound it: one merge for each level, one slice, one step of the scrub, one file being freed. */
     private final ExecutorService upkeep = Executors.newCachedThreadPool(
@@ -55,10 +71,18 @@ final class Workers {
         run(upkeep, work, outcome);
     }
 
+    /** For short reads, which must not wait behind those of whole ranges. */
+    void readBlocks(Reporter.Work work) {
+        if (!reporter.stopped()) {
+            blockReads.execute(() -> reporter.guard(work));
+        }
+    }
+
     /** Waits for the work in hand. The reporter has stopped by now, so no more begins. */
     void close() {
         store.close();
         reads.close();
+        blockReads.close();
         upkeep.close();
     }
 

@@ -44,7 +44,7 @@ class BadBlockTest {
             Span bad = driver.damage.getFirst();
             int from = (int) bad.start().cell();
             int to = (int) bad.end().cell() + 1;
-            assertThat(to - from).isBetween(30, 35);
+            assertThat(to - from).isBetween(4, 6);
             assertThatThrownBy(() -> driver.read(Span.ALL)).isInstanceOf(DamagedDiskException.class);
             assertThat(driver.read(new Span(Key.FIRST, bad.start()))).hasSize(from);
             assertThat(driver.read(new Span(bad.end(), Key.END))).hasSize(ROWS - to);
@@ -74,7 +74,7 @@ class BadBlockTest {
             driver.damage.forEach(erase::deleteRows);
             driver.checkpoint(erase);
             await(driver, () -> Files.notExists(run));
-            assertThat(driver.read(Span.ALL)).hasSizeBetween(ROWS - 35, ROWS - 30);
+            assertThat(driver.read(Span.ALL)).hasSizeBetween(ROWS - 6, ROWS - 4);
         }
     }
 
@@ -122,7 +122,7 @@ class BadBlockTest {
             assertThat(data.recovered().doubtfulTail()).isTrue();
             List<Key> keys = new ArrayList<>();
             assertThat(data.read(Span.ALL, (key, _, _) -> keys.add(key))).hasSize(1);
-            assertThat(keys).hasSizeBetween(ROWS - 35, ROWS - 30);
+            assertThat(keys).hasSizeBetween(ROWS - 6, ROWS - 4);
         }
     }
 

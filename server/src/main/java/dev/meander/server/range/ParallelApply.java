@@ -56,6 +56,7 @@ final class ParallelApply {
         AtomicInteger next = new AtomicInteger();
         List<Runnable> shares = new ArrayList<>(threads);
         for (Changes own : scratch.subList(0, threads)) {
+            own.setNumber(changes.number());
             shares.add(() -> {
                 for (int i = next.getAndIncrement(); i < jobs.size(); i = next.getAndIncrement()) {
                     jobs.get(i).apply(own);

@@ -100,9 +100,28 @@ public final class DiskImage implements Changes.Target {
 
     DiskImage copyRows(Span span) {
         DiskImage copy = new DiskImage();
-        copy.rows.putAll(rows(span));
-        badBlocks.spans().forEach(copy.badBlocks::add);
+        copy.addRows(this, span);
         return copy;
+    }
+
+    void addRows(DiskImage other, Span span) {
+        rows.putAll(other.rows(span));
+        other.badBlocks.spans().forEach(badBlocks::add);
+    }
+
+    /** The span, widened to take in so many more rows on each side. */
+    Span around(Span span, int more) {
+        Key start = rows(new Span(Key.FIRST, span.start())).reversed().keySet().stream()
+                .skip(more)
+                .findFirst()
+                .map(row -> row.key.next())
+                .orElse(Key.FIRST);
+        Key end = rows(new Span(span.end(), Key.END)).keySet().stream()
+                .skip(more)
+                .findFirst()
+                .map(row -> row.key)
+                .orElse(Key.END);
+        return new Span(start, end);
     }
 
     void append(long number, byte[] batch) {

@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 
 import com.google.common.hash.Hashing;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import java.util.ArrayDeque;
@@ -23,6 +24,12 @@ public final class SimDisk implements Disk {
         public long syncNanos = MILLIS / 2;
         /** Added to the time that reading a span takes. */
         public long readNanos;
+        /** How many rows make a block. */
+        public int blockRows = 3;
+
+        /** What the indexes of the blocks are said to take. A large figure leaves a server next to no memory for rows. */
+        public long indexBytes;
+
         /** Free space is below the reserve while this is positive, but writes still succeed. */
         public int nearlyFull;
         /** No write succeeds while this is positive. */
@@ -158,6 +165,44 @@ public final class SimDisk implements Disk {
                 done.accept(reader);
             }
         });
+    }
+
+    /** It sees no checkpoint that is not written when it begins, and may overtake other reads. */
+    @Override
+    public <T extends RowReader> void readStored(List<Span> spans, T reader, Consumer<T> done, Runnable damaged) {
+        List<Span> sorted = new SpanSet(spans).spans();
+        DiskImage view = new DiskImage();
+        sorted.forEach(span -> view.addRows(image, span));
+        loop.at(world.now() + duration() / 2 + drive.readNanos, () -> {
+            if (failed) {
+                return;
+            }
+            if (sorted.stream().anyMatch(view::isDamaged)) {
+                reportDamage();
+                damaged.run();
+            } else {
+                view.rows(Span.ALL).forEach((row, value) -> reader.row(row.key, row.name, value));
+                reader.end();
+                done.accept(reader);
+            }
+        });
+    }
+
+    @Override
+    public long bytesIn(Span span) {
+        return image.rows(span).entrySet().stream()
+                .mapToLong(row -> row.getKey().name.length + row.getValue().length)
+                .sum();
+    }
+
+    @Override
+    public Span blocksAround(Span span) {
+        return image.around(span, drive.blockRows / 2);
+    }
+
+    @Override
+    public long indexBytes() {
+        return drive.indexBytes;
     }
 
     @Override
