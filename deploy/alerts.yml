@@ -27,6 +27,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The cluster has problems. `meander status` lists them with their remedies.
+      - alert: MeanderHasNotices
+        # Long enough for a rolling upgrade, or a change of settings, to end.
+        expr: min without (instance) (meander_cluster_notices) > 0
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: Something in the cluster's setup is odd, such as settings that differ. `meander status` lists it.
       - alert: MeanderGatewayCutOff
         expr: meander_cluster_reachable == 0 and ignoring (instance) max without (instance) (meander_cluster_reachable) == 1
         for: 1m
@@ -54,3 +61,44 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over 1% of the calls to gateways fail through no fault of the caller.
+      - alert: MeanderServerRefusing
+        # Clients try again or elsewhere, so this may fire before any call fails. The causes left out are not the server's.
+        expr: >
+          sum without (call)
+            (rate(meander_server_refusals_total{cause!~"misrouted|stale_stamp|invalid|too_large|unauthorized"}[1m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing calls: {{ $labels.cause }}."
+      - alert: MeanderServerSlow
+        # The share of the time in which a task was overdue.
+        expr: rate(meander_server_loop_delay_seconds_sum[2m]) > 0.2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of processor time, or pauses. Its log says where it stalls."
+      - alert: MeanderDiskSlow
+        expr: >
+          meander_server_sync_pending_seconds > 5
+          or rate(meander_server_sync_seconds_sum[2m]) / rate(meander_server_sync_seconds_count[2m]) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} takes over 100 ms for a sync, or has stopped.
+      - alert: MeanderDiskFilling
+        expr: meander_server_disk_free_bytes / meander_server_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} has under 15% free. Free some space, or add servers.
+      - alert: MeanderDiskFull
+        expr: meander_server_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is full, and the ranges that it leads take no writes.
+      - alert: MeanderDiskDamaged
+        expr: increase(meander_server_bad_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has read a damaged block. Other servers replace its data; check the disk."

@@ -127,7 +127,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void startLanes() {
-        Metrics metrics = new Metrics(limits);
+        Metrics metrics = new Metrics(limits, config.slowCalls());
         for (int i = 0; i < config.threads(); i++) {
             NettyRuntime runtime = startLoop("gateway-" + i);
             AsyncClient client = CompletableFuture.supplyAsync(

@@ -2,6 +2,8 @@ package dev.meander.gateway;
 
 import dev.meander.client.ClientOptions;
 import dev.meander.net.Security;
+import dev.meander.net.SlowCallLog;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param bufferBytes memory for requests being read and answers being sent, past which large ones are refused
  */
 public record GatewayConfig(
-        ClientOptions client, String http, @Nullable String resp, int threads, Security security, long bufferBytes) {
+        ClientOptions client,
+        String http,
+        @Nullable String resp,
+        int threads,
+        Security security,
+        long bufferBytes,
+        SlowCallLog slowCalls) {
     private static final long QUARTER_HEAP = Runtime.getRuntime().maxMemory() / 4;
 
     private static final int MAX_READS = 65_536;
@@ -23,6 +31,24 @@ public record GatewayConfig(
         if (threads < 1 || bufferBytes < 1) {
             throw new IllegalArgumentException("a gateway needs at least one thread, and some memory for buffers");
         }
+    }
+
+    /** With the usual log of slow calls. */
+    public GatewayConfig(
+            ClientOptions client,
+            String http,
+            @Nullable String resp,
+            int threads,
+            Security security,
+            long bufferBytes) {
+        this(
+                client,
+                http,
+                resp,
+                threads,
+                security,
+                bufferBytes,
+                new SlowCallLog(Duration.ofMillis(SlowCallLog.DEFAULT_MILLIS)));
     }
 
     /** With a quarter of the heap for buffers, and another for answers that are being gathered to be sorted. */
@@ -34,5 +60,9 @@ public record GatewayConfig(
                 threads,
                 security,
                 QUARTER_HEAP);
+    }
+
+    public GatewayConfig withSlowCalls(SlowCallLog log) {
+        return new GatewayConfig(client, http, resp, threads, security, bufferBytes, log);
     }
 }

@@ -1,12 +1,14 @@
 package dev.meander.launch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.net.SlowCallLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
 
 /** A process that runs until it is told to stop, and ends at once rather than run on in an unknown state. */
 abstract class Daemon implements Callable<Integer> {
@@ -18,6 +20,16 @@ abstract class Daemon implements Callable<Integer> {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
 
     final Logger log = LoggerFactory.getLogger(getClass());
+
+    @Option(
+            names = "--slow-call-ms",
+            paramLabel = "MS",
+            description = "Log the calls that take this long. Default: " + SlowCallLog.DEFAULT_MILLIS + ".")
+    private int slowCallMillis = SlowCallLog.DEFAULT_MILLIS;
+
+    final SlowCallLog newSlowCallLog() {
+        return new SlowCallLog(Duration.ofMillis(slowCallMillis));
+    }
 
     /** Returns the exit status, soon after {@link #stop}. */
     abstract int run() throws IOException;

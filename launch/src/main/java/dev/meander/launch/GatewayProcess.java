@@ -55,8 +55,8 @@ public final class GatewayProcess extends Daemon {
     @Override
     int run() throws IOException {
         Ports.requireKnownHosts(http, resp);
-        GatewayConfig config =
-                new GatewayConfig(join, http, resp.isEmpty() ? null : resp, threads, listener.security());
+        GatewayConfig config = new GatewayConfig(join, http, resp.isEmpty() ? null : resp, threads, listener.security())
+                .withSlowCalls(newSlowCallLog());
         try (Gateway gateway = Gateway.start(config)) {
             log.info(
                     "The gateway{}{} for HTTP{}",

@@ -5,32 +5,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.prometheus.metrics.model.snapshots.PrometheusNaming;
-import io.prometheus.metrics.model.snapshots.UnknownSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves one server's {@code /metrics}, {@code /healthz} and {@code /readyz}, off its loop. */
 final class MetricsServer {
-    record Reading(Optional<String> whyNotReady, Map<String, Long> counters) {}
+    record Reading(Optional<String> whyNotReady) {}
 
     private static final String TEXT = "text/plain; charset=utf-8";
     private static final String STUCK = "the event loop does not answer";
 
     private MetricsServer() {}
 
-    /** @param read empty if the server's loop does not answer */
-    static void start(InetSocketAddress address, Supplier<Optional<Reading>> read) throws IOException {
+    /**
+     * @param read empty if the server's loop does not answer
+     * @param scrape is told whether the server is ready
+     */
+    static void start(
+            InetSocketAddress address, Supplier<Optional<Reading>> read, Function<Boolean, MetricSnapshots> scrape)
+            throws IOException {
         // The JDK's server has no other way to be given limits.
         System.setProperty("jdk.httpserver.maxConnections", "64");
         System.setProperty("sun.net.httpserver.maxReqTime", "10");
@@ -43,58 +42,29 @@ final class MetricsServer {
         http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         http.createContext("/", exchange -> {
             try (exchange) {
-                serve(exchange, read.get());
+                serve(exchange, read.get(), scrape);
             }
         });
         http.start();
     }
 
-    private static void serve(HttpExchange exchange, Optional<Reading> reading) throws IOException {
+    private static void serve(
+            HttpExchange exchange, Optional<Reading> reading, Function<Boolean, MetricSnapshots> scrape)
+            throws IOException {
         Optional<String> whyNotReady = reading.map(Reading::whyNotReady).orElse(Optional.of(STUCK));
         boolean ready = whyNotReady.isEmpty();
         switch (exchange.getRequestURI().getPath()) {
             case "/healthz" -> verdict(exchange, reading.isPresent(), STUCK);
             case "/readyz" -> verdict(exchange, ready, whyNotReady.orElse(""));
-            case "/metrics" ->
-                reply(
-                        exchange,
-                        200,
-                        PrometheusTextFormatWriter.CONTENT_TYPE,
-                        scrape(ready, reading.map(Reading::counters).orElse(Map.of())));
+            case "/metrics" -> reply(exchange, 200, PrometheusTextFormatWriter.CONTENT_TYPE, text(scrape.apply(ready)));
             default -> reply(exchange, 404, TEXT, "try /metrics, /healthz or /readyz\n".getBytes(UTF_8));
         }
     }
 
-    private static byte[] scrape(boolean ready, Map<String, Long> counters) throws IOException {
-        Map<String, Long> values = new TreeMap<>();
-        counters.forEach((name, value) -> values.put(name.replaceAll("\\W", "_"), value));
-        values.put("ready", ready ? 1L : 0L);
-        values.put(
-                "heap_bytes",
-                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
-        values.put("heap_limit_bytes", Runtime.getRuntime().maxMemory());
-        values.put(
-                "gc_milliseconds",
-                ManagementFactory.getGarbageCollectorMXBeans().stream()
-                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                        .sum());
+    private static byte[] text(MetricSnapshots metrics) throws IOException {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create()
-                .write(
-                        text,
-                        new MetricSnapshots(values.entrySet().stream()
-                                .map(entry -> metric(entry.getKey(), entry.getValue()))
-                                .toList()));
+        PrometheusTextFormatWriter.create().write(text, metrics);
         return text.toByteArray();
-    }
-
-    private static MetricSnapshot metric(String name, long value) {
-        return UnknownSnapshot.builder()
-                .name(PrometheusNaming.sanitizeMetricName("meander_server_" + name))
-                .dataPoint(UnknownSnapshot.UnknownDataPointSnapshot.builder()
-                        .value((double) value)
-                        .build())
-                .build();
     }
 
     private static void verdict(HttpExchange exchange, boolean good, String otherwise) throws IOException {

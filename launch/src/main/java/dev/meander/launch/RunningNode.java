@@ -7,6 +7,7 @@ import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
 import dev.meander.protocol.Protocol;
 import dev.meander.server.Node;
+import dev.meander.server.base.CallMonitor;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.DamagedDiskException;
@@ -15,6 +16,7 @@ import dev.meander.wire.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,6 +45,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     final NettyRuntime runtime;
     final CompletableFuture<End> ended = new CompletableFuture<>();
+    private final ServerMetrics metrics;
     private final Consumer<Throwable> crash;
     private @Nullable FileDisk disk;
     private @Nullable StallWatch watch;
@@ -50,7 +53,8 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     private volatile @Nullable Node node;
     private @Nullable PeerProbe probe;
 
-    RunningNode(Security security, Consumer<Throwable> crash) {
+    RunningNode(Security security, ServerMetrics metrics, Consumer<Throwable> crash) {
+        this.metrics = metrics;
         this.crash = crash;
         runtime = NettyRuntime.start("server", security, Protocol.SERVERS, this::failed);
     }
@@ -67,6 +71,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         try {
             FileDisk opened = FileDisk.open(dir, runtime, this::failed);
             disk = opened;
+            metrics.disk.watch(opened);
             setAside = new SetAsideFolders(dir, runtime);
             CompletableFuture<Void> started = CompletableFuture.runAsync(
                     () -> {
@@ -81,7 +86,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
             Thread.ofPlatform().name("descriptors").daemon().start(() -> {
                 var _ = Message.getDescriptor();
             });
-            watch = new StallWatch(runtime, stall -> LOG.warn("{}", stall));
+            watch = new StallWatch(runtime, metrics::loopWasLate, stall -> LOG.warn("{}", stall));
         } catch (DamagedDiskException e) {
             // Without its manifest, or with a hole in its log, no replica knows what it has promised.
             rebuild(Messages.of(e));
@@ -98,6 +103,12 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     boolean isStarted() {
         return node != null;
+    }
+
+    /** For any thread. Empty until it has started. */
+    Map<String, Long> counters() {
+        Node started = node;
+        return started == null ? Map.of() : started.counters();
     }
 
     /** Empty if it is ready. For a question to {@link #ask}. */
@@ -162,6 +173,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     @Override
     public SetAside setAside() {
         return setAside;
+    }
+
+    @Override
+    public CallMonitor callMonitor() {
+        return metrics.calls.monitor(runtime::nanos);
     }
 
     private void end(End end) {

@@ -88,13 +88,15 @@ public final class ServerProcess extends Daemon {
         Security security = listener.security();
         Ports.requireKnownHosts(listen, metrics);
         check(security);
+        ServerMetrics figures = new ServerMetrics(dir, newSlowCallLog());
         if (metrics != null) {
-            MetricsServer.start(security.listenAddress(metrics), this::read);
+            MetricsServer.start(
+                    security.listenAddress(metrics), this::read, ready -> figures.scrape(ready, counters()));
         }
         int rebuilds = 0;
         for (boolean first = true; ; first = false) {
             long startNanos = System.nanoTime();
-            End end = live(security, init && first);
+            End end = live(security, figures, init && first);
             if (end.fate() == Fate.REFUSED) {
                 throw new LaunchException(end.reason());
             }
@@ -134,8 +136,8 @@ public final class ServerProcess extends Daemon {
         Ports.requireAddress(advertised());
     }
 
-    private End live(Security security, boolean mayFound) throws IOException {
-        try (RunningNode node = new RunningNode(security, this::crash)) {
+    private End live(Security security, ServerMetrics figures, boolean mayFound) throws IOException {
+        try (RunningNode node = new RunningNode(security, figures, this::crash)) {
             current = node;
             if (stopping) {
                 node.stop();
@@ -176,10 +178,14 @@ public final class ServerProcess extends Daemon {
         RunningNode node = current;
         if (node == null || !node.isStarted()) {
             // Reading a large disk back is slow, but healthy.
-            return Optional.of(new Reading(Optional.of("starting"), Map.of()));
+            return Optional.of(new Reading(Optional.of("starting")));
         }
-        return node.ask(running -> new Reading(
-                stopping ? Optional.of("stopping") : node.whyNotReady(running), Map.copyOf(running.counters())));
+        return node.ask(running -> new Reading(stopping ? Optional.of("stopping") : node.whyNotReady(running)));
+    }
+
+    private Map<String, Long> counters() {
+        RunningNode node = current;
+        return node == null ? Map.of() : node.counters();
     }
 
     private NodeConfig config(boolean found) {

@@ -11,6 +11,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices when a loop keeps a task waiting, and says where it was. The processor time tells a long turn or a long
@@ -23,12 +25,17 @@ final class StallWatch implements AutoCloseable {
     private static final int FRAMES = 6;
 
     private final Executor loop;
+    private final LongConsumer delays;
     private final Consumer<String> report;
     private final Thread watcher;
     private volatile Thread looper = Thread.currentThread();
 
-    /** {@code loop} runs its tasks on one thread. */
-    StallWatch(Executor loop, Consumer<String> report) {
+    /**
+     * @param loop runs its tasks on one thread
+     * @param delays is told, in nanoseconds, how late each probe ran
+     */
+    StallWatch(Executor loop, LongConsumer delays, Consumer<String> report) {
+        this.delays = delays;
         this.loop = loop;
         this.report = report;
         loop.execute(() -> looper = Thread.currentThread());
@@ -37,10 +44,17 @@ final class StallWatch implements AutoCloseable {
     }
 
     private void watch() {
+        long quietUntilNanos = System.nanoTime();
         try {
             while (true) {
-                if (probe()) {
-                    Thread.sleep(BETWEEN_REPORTS);
+                long dueNanos = System.nanoTime() + PERIOD.toNanos();
+                Thread.sleep(PERIOD);
+                String stall = probe(dueNanos);
+                long nowNanos = System.nanoTime();
+                delays.accept(nowNanos - dueNanos);
+                if (stall != null && nowNanos - quietUntilNanos >= 0) {
+                    quietUntilNanos = nowNanos + BETWEEN_REPORTS.toNanos();
+                    report.accept(stall);
                 }
             }
         } catch (InterruptedException | RejectedExecutionException closed) {
@@ -48,19 +62,16 @@ final class StallWatch implements AutoCloseable {
         }
     }
 
-    /** Whether it reported a stall. */
-    private boolean probe() throws InterruptedException {
-        long startNanos = System.nanoTime() + PERIOD.toNanos();
-        Thread.sleep(PERIOD);
+    /** Describes the stall, if there was one since the probe was due to start. */
+    private @Nullable String probe(long startNanos) throws InterruptedException {
         long ownDelay = System.nanoTime() - startNanos;
         if (ownDelay > STALL.toNanos()) {
-            report.accept("the whole process stood still for %d ms; %s".formatted(ownDelay / 1_000_000, memory()));
-            return true;
+            return "the whole process stood still for %d ms; %s".formatted(ownDelay / 1_000_000, memory());
         }
         CountDownLatch ran = new CountDownLatch(1);
         loop.execute(ran::countDown);
         if (ran.await(STALL.toNanos(), TimeUnit.NANOSECONDS)) {
-            return false;
+            return null;
         }
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long seenNanos = System.nanoTime();
@@ -68,14 +79,13 @@ final class StallWatch implements AutoCloseable {
         List<String> place = place(looper.getStackTrace());
         ran.await();
         long endNanos = System.nanoTime();
-        report.accept("the loop kept a task waiting for %d ms, and ran for %d of the last %d; it was in %s; %s"
+        return "the loop kept a task waiting for %d ms, and ran for %d of the last %d; it was in %s; %s"
                 .formatted(
                         (endNanos - startNanos) / 1_000_000,
                         (threads.getThreadCpuTime(looper.threadId()) - cpuNanos) / 1_000_000,
                         (endNanos - seenNanos) / 1_000_000,
                         String.join(" < ", place),
-                        memory()));
-        return true;
+                        memory());
     }
 
     /** The innermost frame, and then Meander's own. */

@@ -40,7 +40,7 @@ final class Rig implements AutoCloseable {
 
     Rig(int nodes, Map<String, String> settings) {
         try {
-            cluster = LocalCluster.create(Files.createTempDirectory("meander-gateway"), nodes, settings);
+            cluster = LocalCluster.create(Files.createTempDirectory("meander-gateway"), nodes, 0, settings, true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

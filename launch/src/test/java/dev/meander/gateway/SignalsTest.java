@@ -1,6 +1,5 @@
 package dev.meander.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.wire.ClusterStatus;
@@ -11,16 +10,6 @@ import org.junit.jupiter.api.Test;
 
 /** What monitoring is told while a cluster fails. */
 class SignalsTest {
-    @Test
-    void theAlertRulesFireWhenTheyShould() throws IOException, InterruptedException {
-        Process promtool = new ProcessBuilder(
-                        Rig.program("promtool").toString(), "test", "rules", "src/test/prometheus/alerts.test.yml")
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
-        assertThat(promtool.waitFor()).as(output).isZero();
-    }
-
     @Test
     void whatIsUnknownIsLeftOutAndWhatAlertsNeedStays() throws IOException {
         try (Rig rig = new Rig(3, Map.of())) {

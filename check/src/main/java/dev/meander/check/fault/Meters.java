@@ -39,7 +39,7 @@ final class Meters {
             for (String server : rig.servers()) {
                 List<String> lines = scrape(http, server);
                 for (Meter meter : METERS) {
-                    String name = "meander_server_" + meter.metric + " ";
+                    String name = "meander_server_" + meter.metric + "_total ";
                     lines.stream().filter(line -> line.startsWith(name)).forEach(line -> {
                         long now = (long) Double.parseDouble(line.substring(name.length()));
                         long before = Objects.requireNonNullElse(recorded.put(rig.cluster.pid(server) + name, now), 0L);

@@ -1,11 +1,14 @@
 package dev.meander.gateway.common;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.net.SlowCallLog;
 import dev.meander.wire.ClusterStatus;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -18,7 +21,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,23 +50,32 @@ public final class Metrics {
             .withoutExemplars()
             .register(registry);
 
-    public Metrics(Limits limits) {
+    private final SlowCallLog slowCalls;
+
+    public Metrics(Limits limits, SlowCallLog slowCalls) {
+        this.slowCalls = slowCalls;
         Runtime runtime = Runtime.getRuntime();
         own("connections", "Open connections", limits.connections::get);
         own("held_bytes", "Memory held for requests and answers", limits.heldBytes::get);
         own("held_limit_bytes", "Held memory past which large requests are refused", () -> limits.maxHeldBytes);
-        CounterWithCallback.builder()
-                .name("meander_gateway_evictions")
-                .help("Stalled connections that were reset to free their memory")
-                .callback(callback -> callback.call((double) limits.evictions.get()))
-                .register(registry);
+        count("evictions", "Stalled connections that were reset to free their memory", limits.evictions::get);
+        count("slow_calls", "Calls that took longer than --slow-call-ms", slowCalls::count);
         own("heap_bytes", "Java heap in use", () -> runtime.totalMemory() - runtime.freeMemory());
+        ProcessMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
     }
 
-    /** {@code call} must come from a fixed set, never from the caller. */
-    public void record(String protocol, String call, @Nullable ErrorCode error, long startNanos) {
-        requests.labelValues(protocol, call, error == null ? "ok" : error.label())
-                .observe((System.nanoTime() - startNanos) / 1e9);
+    /** {@code call} must come from a fixed set, never from the caller. {@code details} is asked only of a slow call. */
+    public void record(
+            String protocol,
+            String call,
+            @Nullable ErrorCode error,
+            long startNanos,
+            Consumer<SlowCallLog.Line> details) {
+        long nanos = System.nanoTime() - startNanos;
+        String outcome = error == null ? "ok" : error.label();
+        requests.labelValues(protocol, call, outcome).observe(nanos / 1e9);
+        slowCalls.record(call, nanos, line -> details.accept(line.add("outcome", outcome)));
     }
 
     /** The text format. {@code status} is null when the cluster did not answer. */
@@ -143,6 +157,14 @@ public final class Metrics {
                 .name("meander_gateway_" + name)
                 .help(help)
                 .callback(callback -> callback.call(value.get().doubleValue()))
+                .register(registry);
+    }
+
+    private void count(String name, String help, LongSupplier value) {
+        CounterWithCallback.builder()
+                .name("meander_gateway_" + name)
+                .help(help)
+                .callback(callback -> callback.call((double) value.getAsLong()))
                 .register(registry);
     }
 

@@ -9,6 +9,8 @@ import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
+import dev.meander.net.RemoteAddress;
+import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.Link.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -30,6 +32,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,7 @@ final class Exchange {
     private @Nullable Bytes body;
     private @Nullable Runnable onWake;
     private @Nullable Gzip gzip;
+    private List<String> layers = List.of();
     private long heldBytes;
     private boolean packedBody;
     private boolean keepAlive;
@@ -119,6 +123,11 @@ final class Exchange {
 
     HttpHeaders headers() {
         return request.headers();
+    }
+
+    /** For the log of slow calls, where the target does not name them. */
+    void setLayers(List<String> layers) {
+        this.layers = layers;
     }
 
     boolean wantsBody() {
@@ -260,6 +269,7 @@ final class Exchange {
             reserve((long) TARGET_GROWTH * request.uri().length());
         }
         target = new Target(request.uri());
+        layers = target.layers();
         String host = Guard.host(request, target);
         route = Route.find(request.method(), target.segments());
         boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
@@ -316,9 +326,18 @@ final class Exchange {
             gzip = null;
         }
         connection.release(heldBytes);
-        worker().metrics().record("http", route == null ? "unknown" : route.name(), error, startNanos);
+        worker().metrics()
+                .record("http", route == null ? "unknown" : route.name(), error, startNanos, this::describeCall);
+        layers = List.of();
         closeIfDue();
         connection.advance();
+    }
+
+    private void describeCall(SlowCallLog.Line line) {
+        line.add("caller", RemoteAddress.of(connection.channel))
+                .add("forwarded_for", headers().get("x-forwarded-for"))
+                .add("agent", headers().get(HttpHeaderNames.USER_AGENT))
+                .layers(layers.stream());
     }
 
     private void closeIfDue() {

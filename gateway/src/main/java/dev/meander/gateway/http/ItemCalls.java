@@ -2,6 +2,7 @@ package dev.meander.gateway.http;
 
 import static dev.meander.gateway.common.Errors.invalid;
 
+import com.google.common.collect.Lists;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
@@ -62,6 +63,7 @@ final class ItemCalls {
                 .map(WriteFields.Entry::write)
                 .filter(Objects::nonNull)
                 .toList();
+        exchange.setLayers(Lists.transform(writes, Write::layer));
         exchange.reply(exchange.worker().client().batch(writes).thenApply(outcomes -> {
             Iterator<Outcome> sent = outcomes.iterator();
             return Json.batch(

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Metrics;
+import dev.meander.gateway.common.Text;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 /** Status, metrics and probes. */
 final class OperatorCalls {
     private static final byte[] OK = "{\"ok\":true}".getBytes(UTF_8);
+
+    private static final int PATIENCE_SECONDS = 3;
 
     private OperatorCalls() {}
 
@@ -27,7 +30,7 @@ final class OperatorCalls {
         Worker worker = exchange.worker();
         exchange.reply(
                 Metrics.CONTENT_TYPE,
-                soon(worker, worker.status(true))
+                soon(exchange, worker.status(true))
                         .handle((status, thrown) -> worker.metrics().scrape(status)));
     }
 
@@ -38,7 +41,7 @@ final class OperatorCalls {
     /** Not tied to every range serving: one lost range must not take all gateways out of a load balancer. */
     static void ready(Exchange exchange) {
         Worker worker = exchange.worker();
-        exchange.reply(soon(worker, worker.client().ready().thenCompose(mapped -> worker.status(false)))
+        exchange.reply(soon(exchange, worker.client().ready().thenCompose(mapped -> worker.status(false)))
                 .handle((status, thrown) -> {
                     if (thrown != null) {
                         throw new MeanderException(ErrorCode.UNAVAILABLE, "the gateway cannot reach the cluster");
@@ -48,7 +51,11 @@ final class OperatorCalls {
     }
 
     /** Gives up before a scraper or a prober would, so that it hears why. */
-    private static <T> CompletableFuture<T> soon(Worker worker, CompletableFuture<T> call) {
-        return call.copy().orTimeout(3, TimeUnit.SECONDS).whenCompleteAsync((result, thrown) -> {}, worker.loop());
+    private static <T> CompletableFuture<T> soon(Exchange exchange, CompletableFuture<T> call) {
+        double given = Text.decimal(exchange.headers().get("x-prometheus-scrape-timeout-seconds", ""));
+        double seconds = given > 0 ? Math.min(PATIENCE_SECONDS, given / 2) : PATIENCE_SECONDS;
+        return call.copy()
+                .orTimeout(Math.round(1000 * seconds), TimeUnit.MILLISECONDS)
+                .whenCompleteAsync((result, thrown) -> {}, exchange.worker().loop());
     }
 }

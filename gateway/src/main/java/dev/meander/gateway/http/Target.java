@@ -66,6 +66,13 @@ final class Target {
         return segments;
     }
 
+    /** Those that the path or the parameters name. To be asked before the parameters are read. */
+    List<String> layers() {
+        return segments.size() > 2 && segments.get(1).equals("layers")
+                ? List.of(segments.get(2))
+                : parameters.getOrDefault("layer", List.of());
+    }
+
     boolean has(String name) {
         known.add(name);
         return parameters.containsKey(name);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One command, read from left to right. Where Redis has a message for a mistake, the same one is given. */
 final class Arguments {
@@ -21,6 +22,7 @@ final class Arguments {
 
     private final List<byte[]> parts;
     private int next = 1;
+    private @Nullable String firstKey;
 
     Arguments(List<byte[]> parts, long heldBytes) {
         this.parts = parts;
@@ -44,7 +46,15 @@ final class Arguments {
     }
 
     String key() {
-        return Text.utf8("the key", bytes());
+        String key = Text.utf8("the key", bytes());
+        firstKey = firstKey == null ? key : firstKey;
+        return key;
+    }
+
+    /** Null until one has been read. */
+    @Nullable
+    String firstKey() {
+        return firstKey;
     }
 
     String member() {

@@ -10,6 +10,8 @@ import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.common.Worker;
+import dev.meander.net.RemoteAddress;
+import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.Link.Access;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -17,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +97,7 @@ public final class RespConnection extends Connection {
             command = find(arguments);
         } catch (MeanderException e) {
             release(arguments.heldBytes);
-            worker.metrics().record("resp", "refused", e.code(), System.nanoTime());
+            worker.metrics().record("resp", "refused", e.code(), System.nanoTime(), line -> describe(arguments, line));
             fill(newSlot(), resp3, failure(e));
             return true;
         }
@@ -165,7 +168,13 @@ public final class RespConnection extends Connection {
                     runningWeight -= weight;
                     worker.commandWeight().addAndGet(-weight);
                     release(arguments.heldBytes);
-                    worker.metrics().record("resp", arguments.name, error == null ? null : error.code(), startNanos);
+                    worker.metrics()
+                            .record(
+                                    "resp",
+                                    arguments.name,
+                                    error == null ? null : error.code(),
+                                    startNanos,
+                                    line -> describe(arguments, line));
                     fill(slot, version3, error == null ? reply : failure(error));
                     advance();
                     return null;
@@ -175,6 +184,12 @@ public final class RespConnection extends Connection {
                     channel.pipeline().fireExceptionCaught(thrown);
                     return null;
                 });
+    }
+
+    private void describe(Arguments arguments, SlowCallLog.Line line) {
+        line.add("caller", RemoteAddress.of(channel))
+                .add("agent", name)
+                .layers(Stream.ofNullable(arguments.firstKey()));
     }
 
     private Slot newSlot() {

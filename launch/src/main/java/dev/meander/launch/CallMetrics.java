@@ -1,0 +1,165 @@
+package dev.meander.launch;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Link;
+import dev.meander.server.base.CallMonitor;
+import dev.meander.wire.Failure;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.Place;
+import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteReply;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Times the calls that a server answers, counts its refusals by cause, and logs the slow calls. For any thread. */
+final class CallMetrics {
+    private enum Call {
+        QUERY,
+        /** The second or a later page of a large answer, which gives way to other reads. */
+        PAGE,
+        FETCH,
+        LOCATE,
+        WRITE,
+        /** A home's changes to the ground, from another server. */
+        STEP;
+
+        final String label = Ascii.toLowerCase(name());
+
+        /** Null for the upkeep of the cluster. */
+        static @Nullable Call of(Message request) {
+            return switch (request.getBodyCase()) {
+                case QUERY -> request.getQuery().getLaterPage() ? PAGE : QUERY;
+                case FETCH -> FETCH;
+                case LOCATE -> LOCATE;
+                case WRITE -> WRITE;
+                case STEP -> STEP;
+                default -> null;
+            };
+        }
+    }
+
+    private final SlowCallLog slowCalls;
+    private final Counter refusals;
+
+    /** Looked up once, since a search by label would cost more than the observation. */
+    private final Map<Call, DistributionDataPoint> latencies = new EnumMap<>(Call.class);
+
+    CallMetrics(PrometheusRegistry registry, SlowCallLog slowCalls) {
+        this.slowCalls = slowCalls;
+        Histogram latency = ServerMetrics.seconds("request", "Time from reading a request to sending its reply")
+                .labelNames("call")
+                .register(registry);
+        refusals = Counter.builder()
+                .name("meander_server_refusals")
+                .help("Requests, or single writes of a request, that were refused")
+                .labelNames("call", "cause")
+                .withoutExemplars()
+                .register(registry);
+        for (Call call : Call.values()) {
+            latencies.put(call, latency.labelValues(call.label));
+            refusals.initLabelValues(call.label, "overloaded");
+            refusals.initLabelValues(call.label, "misrouted");
+        }
+        CounterWithCallback.builder()
+                .name("meander_server_slow_calls")
+                .help("Calls that took longer than --slow-call-ms")
+                .callback(callback -> callback.call((double) slowCalls.count()))
+                .register(registry);
+    }
+
+    /** @param nanos the clock of the node's loop */
+    CallMonitor monitor(LongSupplier nanos) {
+        return (link, request, reply, arrivedNanos) -> {
+            Call call = Call.of(request);
+            if (call != null) {
+                record(call, link, request, reply, nanos.getAsLong() - arrivedNanos);
+            }
+        };
+    }
+
+    private void record(Call call, Link link, Message request, Message reply, long nanos) {
+        requireNonNull(latencies.get(call)).observe(nanos / 1e9);
+        String outcome = reply.hasFailure() ? count(call, reply.getFailure()) : count(reply.getWriteReply());
+        slowCalls.record(call.label, nanos, line -> {
+            line.add("outcome", outcome).add("caller", link.remoteAddress());
+            describe(request, line);
+            line.add("reply_bytes", reply.getSerializedSize());
+        });
+    }
+
+    /** Returns the cause of the last write that failed, or "ok". */
+    private String count(WriteReply reply) {
+        String outcome = "ok";
+        for (int i = 0; i < reply.getResultsCount(); i++) {
+            if (reply.getResults(i).hasFailure()) {
+                outcome = count(Call.WRITE, reply.getResults(i).getFailure());
+            }
+        }
+        return outcome;
+    }
+
+    /** Returns its cause. */
+    private String count(Call call, Failure failure) {
+        Failure.Code code = failure.getCode();
+        String cause = failure.getCause().isEmpty() ? Ascii.toLowerCase(code.name()) : failure.getCause();
+        // An unmet condition is an answer, and a cancelled read was answered by another replica.
+        if (code != Failure.Code.CONFLICT && code != Failure.Code.CANCELLED) {
+            refusals.labelValues(call.label, cause).inc();
+        }
+        return cause;
+    }
+
+    /** Never an id, a position or a value: logs are kept and read more freely than items. */
+    private static void describe(Message request, SlowCallLog.Line line) {
+        switch (request.getBodyCase()) {
+            case QUERY -> describe(request.getQuery(), line);
+            case FETCH ->
+                line.layers(layersOf(request.getFetch().getPlacesList().stream().map(Place::getName)))
+                        .add("items", request.getFetch().getPlacesCount());
+            case WRITE ->
+                line.layers(layersOf(request.getWrite().getWritesList().stream().map(Write::getName)))
+                        .add("items", request.getWrite().getWritesCount());
+            case LOCATE -> line.layers(layersOf(request.getLocate()));
+            default -> {}
+        }
+    }
+
+    private static void describe(QueryRequest query, SlowCallLog.Line line) {
+        line.layers(query.getLayersList().stream())
+                .add("shape", query.hasPolygon() ? "polygon" : query.hasBox() ? "box" : "circle");
+        if (query.hasRadiusM()) {
+            line.add("radius_m", Math.round(query.getRadiusM()));
+        }
+        if (query.getLimit() != 0) {
+            line.add("limit", Integer.toUnsignedLong(query.getLimit()));
+        }
+    }
+
+    private static Stream<String> layersOf(LocateRequest request) {
+        return Stream.concat(
+                        layersOf(Stream.of(request.getName())),
+                        Stream.of(request.getCountLayer(), request.getOnlyLayer()))
+                .filter(layer -> !layer.isEmpty());
+    }
+
+    /** A request that was refused may hold any bytes. */
+    private static Stream<String> layersOf(Stream<ByteString> names) {
+        return names.filter(ItemName::isWellFormed)
+                .map(name -> ItemName.of(name).layer());
+    }
+}
