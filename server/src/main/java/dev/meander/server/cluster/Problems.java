@@ -141,6 +141,7 @@ final class Problems {
                 waiting.add(nameOf(node));
             }
         });
+        outdated.forEach(awaited::remove);
         add(waiting, "Servers that wait for a peer to confirm that their disks are not old copies", bringBack(awaited));
         add(
                 outdated,

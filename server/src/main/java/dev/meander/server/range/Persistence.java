@@ -141,6 +141,7 @@ public final class Persistence implements ReplicaHost.Store {
         if (!onSynced.isEmpty()) {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
+            rollback.addSightings(batch);
             batch.setVersion(services.version().current());
             disk.append(batch.build().toByteArray(), () -> callbacks.forEach(Runnable::run));
             batch = LogBatch.newBuilder();

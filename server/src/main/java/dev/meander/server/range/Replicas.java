@@ -133,6 +133,9 @@ public final class Replicas {
         if (state.getVerdict() == DiskState.Verdict.OUTDATED) {
             return "the disk of " + name + " is an old copy";
         }
+        if (rollback.isAmongOldCopies()) {
+            return name + " may have been restored from a copy, as several of its peers were; run `meander recover`";
+        }
         return name + " waits for "
                 + state.getAwaitedList().stream().map(services::nameOf).sorted().collect(Collectors.joining(", "))
                 + " to confirm that its disk is not an old copy; if that cannot be, run `meander recover`";

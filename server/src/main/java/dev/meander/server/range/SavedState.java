@@ -42,8 +42,10 @@ public record SavedState(
         Map<Long, List<RaftState>> logged = new HashMap<>();
         DiskHistory history = DiskHistory.getDefaultInstance();
         int version = 0;
+        List<NodeRecord.Sighting> sightings = new ArrayList<>();
         for (byte[] bytes : recovered.batches()) {
             LogBatch batch = Protos.parse(LogBatch.parser(), bytes);
+            sightings.addAll(batch.getSightingsList());
             version = Math.max(version, batch.getVersion());
             history = batch.hasHistory() ? batch.getHistory() : history;
             for (LogBatch.Record record : batch.getRecordsList()) {
@@ -95,6 +97,7 @@ public record SavedState(
             node = node.toBuilder().setHistory(history).build();
         }
         node = node.toBuilder().setVersion(Math.max(version, node.getVersion())).build();
+        node = node.toBuilder().addAllSightings(sightings).build();
         return new SavedState(node, servers, replicas, removed, pendingRecords);
     }
 }

@@ -2,12 +2,14 @@ package dev.meander.server.rollback;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Sets;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskHistory.Absence;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.DiskState.Verdict;
+import dev.meander.wire.LogBatch;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.NodeRecord.Sighting;
@@ -15,6 +17,7 @@ import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Testimony;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,12 +64,17 @@ public final class RollbackDetector {
     private final long syncsAtBoot;
     private final long beatAtBoot;
     private final long patienceEndNanos;
-    /** By how many beats a current sighting may lag after a loss of power, since only checkpoints save it. */
+    /** By how many beats a current sighting may lag after a loss of power, since an idle disk saves it only with a checkpoint. */
     private final long savedLagBeats;
 
     private final Map<Long, Testimony> testimonies = new HashMap<>();
     /** The voters that have yet to answer, while it waits. */
     private final Set<Long> unheard = new TreeSet<>();
+
+    /** The nodes whose last batch came from an old copy of their disk. */
+    private final Set<Long> oldCopies = new HashSet<>();
+
+    private boolean amongOldCopies;
 
     private Verdict verdict;
     private boolean patient = true;
@@ -115,6 +123,11 @@ public final class RollbackDetector {
     /** Unconfirmed, and not merely for the first moments of a start. */
     public boolean isStuck() {
         return verdict == Verdict.OUTDATED || (verdict == Verdict.WAITING && !patient);
+    }
+
+    /** Whether it waits because several peers have gone back in time, and nobody can tell that it has not. */
+    public boolean isAmongOldCopies() {
+        return amongOldCopies;
     }
 
     /** Whether that node ran throughout and has vouched, so that it knew of every sync that it had been told of. */
@@ -202,6 +215,7 @@ public final class RollbackDetector {
             var _ = owner.batchTo(from, true);
             return false;
         }
+        oldCopies.remove(from);
         if (!batch.getStopping()) {
             silences.heard(from, nowNanos);
         }
@@ -239,6 +253,7 @@ public final class RollbackDetector {
     private boolean isBehindItsSighting(PeerBatch batch) {
         Sighting seen = sightings.of(batch.getFrom());
         if (seen.getBoot() != batch.getBoot() && batch.getSyncsAtBoot() < seen.getSyncs()) {
+            oldCopies.add(batch.getFrom());
             owner.sawOutdated(batch.getFrom());
             return true;
         }
@@ -274,13 +289,19 @@ public final class RollbackDetector {
                 .map(testimonies::get)
                 .filter(testimony -> testimony != null && isCurrent(testimony, savedLagBeats))
                 .count();
-        boolean vouched = testimonies.values().stream().anyMatch(this::isFirstHand)
-                || 2 * current > peers.all().size();
+        boolean firstHand = testimonies.values().stream().anyMatch(this::isFirstHand);
+        boolean vouched = firstHand || 2 * current > peers.all().size();
         unheard.clear();
         peers.all().stream().filter(node -> !testimonies.containsKey(node)).forEach(unheard::add);
         unheard.forEach(node -> owner.batchTo(node, true).setHello(true));
         unheard.retainAll(peers.voters());
-        if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
+        Set<Long> oldPeers = Sets.intersection(peers.all(), oldCopies);
+        amongOldCopies = !firstHand && oldPeers.size() > 1;
+        if (amongOldCopies) {
+            unheard.addAll(oldPeers);
+            // In case what came from them was only late.
+            oldPeers.forEach(node -> owner.batchTo(node, false).setHello(true));
+        } else if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
             verdict = Verdict.CONFIRMED;
             for (long node : unheard) {
                 absences.begin(node, syncsAtBoot);
@@ -329,6 +350,11 @@ public final class RollbackDetector {
                 owner.batchTo(node, false).setHello(absences.of(node) != null);
             }
         }
+    }
+
+    /** Fills in every batch of the log, so that the disk holds nothing from a peer without the proof that it got so far. */
+    public void addSightings(LogBatch.Builder batch) {
+        sightings.logWith(batch);
     }
 
     /** Whether {@link #save} has anything new. Asking clears it. */

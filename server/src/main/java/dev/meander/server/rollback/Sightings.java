@@ -1,5 +1,6 @@
 package dev.meander.server.rollback;
 
+import dev.meander.wire.LogBatch;
 import dev.meander.wire.NodeRecord.Sighting;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Testimony;
@@ -20,12 +21,17 @@ final class Sightings {
     /** The nodes that have been sighted since this process last started or was paused. */
     private final Set<Long> firstHand = new HashSet<>();
 
+    /** Those that no batch of the log has yet. */
+    private final Map<Long, Sighting> unlogged = new HashMap<>();
+
     private final long tickNanos;
     private long awakeNanos;
     private long backlogEndNanos;
 
+    /** Of several saved sightings of one node, the furthest counts. */
     Sightings(List<Sighting> saved, long tickNanos, long nowNanos) {
-        saved.forEach(sighting -> byNode.put(sighting.getNode(), sighting));
+        saved.forEach(sighting -> byNode.merge(
+                sighting.getNode(), sighting, (one, later) -> later.getSyncs() >= one.getSyncs() ? later : one));
         this.tickNanos = tickNanos;
         this.awakeNanos = nowNanos;
         this.backlogEndNanos = nowNanos;
@@ -57,15 +63,20 @@ final class Sightings {
                 && seen.getBeat() >= batch.getBeat()) {
             return false;
         }
-        byNode.put(
-                node,
-                Sighting.newBuilder()
-                        .setNode(node)
-                        .setBoot(batch.getBoot())
-                        .setSyncs(batch.getSyncs())
-                        .setBeat(batch.getBeat())
-                        .build());
+        Sighting next = Sighting.newBuilder()
+                .setNode(node)
+                .setBoot(batch.getBoot())
+                .setSyncs(batch.getSyncs())
+                .setBeat(batch.getBeat())
+                .build();
+        byNode.put(node, next);
+        unlogged.put(node, next);
         return true;
+    }
+
+    void logWith(LogBatch.Builder batch) {
+        batch.addAllSightings(unlogged.values());
+        unlogged.clear();
     }
 
     Testimony testimony(long node, long boot) {

@@ -30,10 +30,18 @@
  * server waits, and says for whom. Only confirmed servers are sighted, or an old copy could gain a current sighting by
  * starting twice.
  *
+ * <h2>Several old copies</h2>
+ *
+ * When all disks are set back to copies made one after another, the last few have nobody to prove them old. They may be
+ * majorities of ranges that end at different moments, so that homes and ground disagree. But they prove the earlier ones
+ * old. So a server that finds two old copies among its peers is confirmed only by a witness at first hand, and otherwise
+ * waits for a recovery, which compares homes and ground before anything is served. For that proof to be on the disk, each
+ * batch of the log carries the sightings made since the last.
+ *
  * <h2>The last syncs</h2>
  *
  * Even a peer that holds an entry may not know that this disk synced it too: a leader sends before it syncs, and a
- * sighting is saved only by the next checkpoint. So if all of a range's voters have answered, a replica that has just
+ * sighting is saved only by the next sync. So if all of a range's voters have answered, a replica that has just
  * started counts only in a unanimous election, which the longest log wins. That lapses after a few election time-outs,
  * in case one of them has died again.
  *

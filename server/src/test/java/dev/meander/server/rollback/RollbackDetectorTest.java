@@ -135,6 +135,32 @@ class RollbackDetectorTest {
     }
 
     @Test
+    void theNewestOfSeveralRestoredDisksWaits() {
+        Server newest = cluster(4);
+        List<Image> older = servers.stream().map(Server::copy).toList();
+        run(5);
+        newest.restart();
+        servers.get(1).restart();
+        servers.get(2).start(older.get(2));
+        servers.get(3).start(older.get(3));
+        run(10);
+        assertThat(newest.detector.isAmongOldCopies()).isTrue();
+        assertThat(newest.detector.state().getAwaitedList()).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void aPeerThatRanThroughoutVouchesAmongOldCopiesToo() {
+        Server restarted = cluster(4);
+        List<Image> older = servers.stream().map(Server::copy).toList();
+        run(5);
+        restarted.restart();
+        servers.get(2).start(older.get(2));
+        servers.get(3).start(older.get(3));
+        run(1);
+        assertThat(restarted.verdict()).isEqualTo(DiskState.Verdict.CONFIRMED);
+    }
+
+    @Test
     void theWordOfAllPeersConfirmsAtOnce() {
         Server first = cluster(3);
         servers.forEach(Server::restart);
