@@ -5,8 +5,6 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
-import dev.meander.server.base.Protos;
-import dev.meander.wire.Command;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 
@@ -31,10 +29,8 @@ final class PendingSplit {
         }
         boolean logged = false;
         for (long index = applied + 1; index <= raft.lastIndex(); index++) {
-            List<RangeDescriptor> parts = Protos.parseInPlace(
-                            Command.parser(), raft.entry(index).getCommand())
-                    .getSplit()
-                    .getPartsList();
+            List<RangeDescriptor> parts =
+                    Commands.of(raft.entry(index)).getSplit().getPartsList();
             logged |= !parts.isEmpty();
             if (!parts.isEmpty()
                     && (index <= raft.commit() || Iterables.any(Iterables.skip(parts, 1), part -> exists(part, map)))) {
