@@ -36,6 +36,8 @@ public final class Persistence implements ReplicaHost.Store {
     private static final long BACKLOG_BYTES = Heap.share(96 << 20, 16);
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
 
+    private record Waiter(long number, Runnable task) {}
+
     private final Services services;
     private final ReplicaTable table;
     private final RollbackDetector rollback;
@@ -58,6 +60,11 @@ public final class Persistence implements ReplicaHost.Store {
     private int checkpointsInFlight;
     private long bytesInFlight;
 
+    /** The {@link Changes#number} of the last checkpoint that is durable. */
+    private long durable;
+
+    private final List<Waiter> waiters = new ArrayList<>();
+
     Persistence(
             Services services,
             ReplicaTable table,
@@ -72,6 +79,7 @@ public final class Persistence implements ReplicaHost.Store {
 
         this.disk = disk;
         this.cluster = saved.getCluster();
+        changes.setNumber(1);
     }
 
     public long cluster() {
@@ -94,6 +102,33 @@ public final class Persistence implements ReplicaHost.Store {
             services.loop().execute(this::checkpoint);
         }
         onDurable.add(durable);
+    }
+
+    /** Changes with this {@link Changes#number} or a lower one are seen by {@link Disk#readStored}. */
+    public long durableNumber() {
+        return durable;
+    }
+
+    /** Runs the task, perhaps at once, when {@link #durableNumber} has reached that. It hurries one checkpoint at a time. */
+    public void whenDurable(long number, Runnable task) {
+        if (number <= durable) {
+            task.run();
+            return;
+        }
+        waiters.add(new Waiter(number, task));
+        if (waiters.size() == 1) {
+            services.loop().execute(this::serveWaiters);
+        }
+    }
+
+    private void serveWaiters() {
+        List<Waiter> due =
+                waiters.stream().filter(waiter -> waiter.number <= durable).toList();
+        waiters.removeIf(waiter -> waiter.number <= durable);
+        due.forEach(waiter -> waiter.task.run());
+        if (!waiters.isEmpty() && checkpointsInFlight == 0) {
+            checkpoint();
+        }
     }
 
     @Override
@@ -197,9 +232,12 @@ public final class Persistence implements ReplicaHost.Store {
         long bytes = changes.bytes();
         Changes written = changes;
         changes = new Changes();
-        if (bytes == 0 && callbacks.isEmpty()) {
+        if (bytes == 0 && callbacks.isEmpty() && waiters.isEmpty()) {
+            changes.setNumber(written.number());
             return;
         }
+        changes.setNumber(written.number() + 1);
+
         estimateLive(written);
         checkpointsInFlight++;
         bytesInFlight += bytes;
@@ -208,7 +246,9 @@ public final class Persistence implements ReplicaHost.Store {
             changes.reuse(written);
             checkpointsInFlight--;
             bytesInFlight -= bytes;
+            durable = written.number();
             callbacks.forEach(Runnable::run);
+            serveWaiters();
         });
     }
 
