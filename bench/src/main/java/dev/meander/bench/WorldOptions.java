@@ -27,11 +27,22 @@ public final class WorldOptions {
             description = "Check-ins, shops, bikes and lockers. Default: 70,15,10,5.")
     private @Nullable List<Integer> layerShares;
 
+    @Option(names = "--random-ids", description = "Ids are UUIDs.")
+    private boolean randomIds;
+
+    @Option(
+            names = "--value-bytes",
+            paramLabel = "N",
+            description = "The size of every value, up to 1024. Default: 60 to 1024, with a mean of 131.")
+    private int valueBytes;
+
     public World world() {
         return new World(
                 seed,
                 items == null ? DEFAULT_ITEMS : items,
                 cities,
-                layerShares == null ? Layers.PEAK : new Layers(layerShares));
+                layerShares == null ? Layers.PEAK : new Layers(layerShares),
+                randomIds,
+                valueBytes);
     }
 }

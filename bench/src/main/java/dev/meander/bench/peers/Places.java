@@ -45,7 +45,7 @@ final class Places {
     /** With {@code values}, ids are random UUIDs and the answers about {@link #MAIN} carry values. */
     Places(long items, boolean values) {
         this.values = values;
-        world = new World(1, items, 0, new Layers(List.of(0, 0, 100, 0)), values);
+        world = new World(1, items, 0, new Layers(List.of(0, 0, 100, 0)), values, 0);
         pile = World.offset(world.centres().getFirst(), 60_000, 0);
     }
 

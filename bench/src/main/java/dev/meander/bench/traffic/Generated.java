@@ -63,10 +63,8 @@ public final class Generated implements Workload {
     @Override
     public long number(String layer, String id) {
         boolean own = id.startsWith(ownPrefix);
-        if (!own && !id.startsWith(world.tag())) {
-            return STRANGER;
-        }
-        Long item = Longs.tryParse(id.substring((own ? ownPrefix : world.tag()).length()));
+        Long item = own ? Longs.tryParse(id.substring(ownPrefix.length())) : Long.valueOf(world.number(id));
+
         return item != null
                         && item >= 0
                         && own == (item >= world.items())

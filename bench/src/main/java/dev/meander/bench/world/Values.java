@@ -7,7 +7,7 @@ import java.util.Arrays;
 /** Values of 60 bytes to 1 KB with a mean of about 132: pieces of one stretch of random text. */
 final class Values {
     private static final int MIN_BYTES = 60;
-    private static final int MAX_BYTES = 1024;
+    static final int MAX_BYTES = 1024;
     // Larger than a compressor's window, so stored values do not shrink by matching each other.
     private static final int STARTS = 1 << 22;
     private static final byte[] TEXT = new byte[STARTS + MAX_BYTES];
@@ -21,10 +21,11 @@ final class Values {
 
     private Values() {}
 
-    static byte[] of(long bits) {
+    /** {@code bytes} is 0 for a size drawn from the bits. */
+    static byte[] of(long bits, int bytes) {
         double draw = Noise.upper(bits);
         double extra = draw < 0.95 ? draw / 0.95 * 96 : 96 + (draw - 0.95) / 0.05 * (MAX_BYTES - MIN_BYTES - 96);
         int start = (int) bits & (STARTS - 1);
-        return Arrays.copyOfRange(TEXT, start, start + MIN_BYTES + (int) extra);
+        return Arrays.copyOfRange(TEXT, start, start + (bytes > 0 ? bytes : MIN_BYTES + (int) extra));
     }
 }

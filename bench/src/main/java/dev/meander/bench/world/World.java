@@ -1,5 +1,6 @@
 package dev.meander.bench.world;
 
+import com.google.common.primitives.Longs;
 import dev.meander.client.Item;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Position;
@@ -8,12 +9,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 
 /** Items in cities of Zipf sizes. Item {@code i} follows from the seed and {@code i}, the same on every machine. */
 public final class World {
     public static final long MAX_ITEMS = 4_000_000_000L;
 
     private static final int MAX_CITIES = 10_000;
+    private static final Pattern UUID_FORM = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final int MAX_DEFAULT_CITIES = 600;
     // The size at which downtown has a radius of one kilometre.
     private static final long SMALLEST_DEFAULT_CITY = 315_000;
@@ -31,6 +34,7 @@ public final class World {
     private final Layers layers;
     private final String tag;
     private final boolean randomIds;
+    private final int valueBytes;
     private final List<City> cities = new ArrayList<>();
     private final long[] firsts;
 
@@ -41,12 +45,20 @@ public final class World {
 
     /** With {@code cityCount} 0, as many cities as can each have a downtown of a kilometre's radius. */
     public World(long seed, long items, int cityCount, Layers layers) {
-        this(seed, items, cityCount, layers, false);
+        this(seed, items, cityCount, layers, false, 0);
     }
 
-    /** With {@code randomIds}, ids are UUIDs that say nothing of an item's number or its neighbours. */
-    public World(long seed, long items, int cityCount, Layers layers, boolean randomIds) {
+    /**
+     * @param randomIds whether ids are UUIDs that have nothing in common with their neighbours'
+     * @param valueBytes the size of every value, or 0 for the peak mix's sizes
+     */
+    public World(long seed, long items, int cityCount, Layers layers, boolean randomIds, int valueBytes) {
         this.randomIds = randomIds;
+        this.valueBytes = valueBytes;
+        if (valueBytes < 0 || valueBytes > Values.MAX_BYTES) {
+            throw new IllegalArgumentException(
+                    "--value-bytes must be at most " + Values.MAX_BYTES + ", not " + valueBytes);
+        }
         if (items < 1000 || items > MAX_ITEMS) {
             throw new IllegalArgumentException("--items must be from 1000 to " + MAX_ITEMS + ", not " + items);
         }
@@ -58,7 +70,8 @@ public final class World {
         this.layers = layers;
         int count = cityCount > 0 ? cityCount : defaultCities(items);
         long identity = Noise.of(
-                Noise.of(Noise.of(this.seed, items), count), layers.toString().hashCode());
+                Noise.of(Noise.of(this.seed, items), count),
+                layers.toString().hashCode() + 2L * valueBytes + (randomIds ? 1 : 0));
         tag = Long.toString(identity >>> 1, 36).substring(1, 6) + "-";
         firsts = new long[count];
         double total = harmonic(count);
@@ -118,10 +131,22 @@ public final class World {
 
     public String id(long item) {
         if (randomIds) {
-            long high = Noise.of(~seed, ~item);
-            return new UUID(high, Noise.of(high, item)).toString();
+            long high = Noise.of(~seed ^ tag.hashCode(), ~item);
+            return new UUID(high, Noise.of(high, 0) ^ item).toString();
         }
         return tag + item;
+    }
+
+    /** The item that has this id, or -1. */
+    public long number(String id) {
+        Long item = null;
+        if (id.startsWith(tag)) {
+            item = Longs.tryParse(id.substring(tag.length()));
+        } else if (randomIds && UUID_FORM.matcher(id).matches()) {
+            UUID bits = UUID.fromString(id);
+            item = Noise.of(bits.getMostSignificantBits(), 0) ^ bits.getLeastSignificantBits();
+        }
+        return item != null && item >= 0 && item < items && id(item).equals(id) ? item : -1;
     }
 
     public Position position(long item) {
@@ -132,7 +157,7 @@ public final class World {
 
     /** The value for an item's number, or for any other. */
     public byte[] value(long number) {
-        return Values.of(Noise.of(seed, number));
+        return Values.of(Noise.of(seed, number), valueBytes);
     }
 
     public Item item(long item) {

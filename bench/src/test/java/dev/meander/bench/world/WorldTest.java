@@ -86,4 +86,14 @@ class WorldTest {
     private static double meters(Position a, Position b) {
         return Geo.distanceMeters(a.lat(), a.lon(), b.lat(), b.lon());
     }
+
+    @Test
+    void anIdGivesBackItsItemAlsoWhenItIsRandom() {
+        World random = new World(3, 50_000, 40, Layers.PEAK, true, 1024);
+        assertThat(random.number(random.id(777))).isEqualTo(777);
+        assertThat(world.number(world.id(777))).isEqualTo(777);
+        assertThat(random.number(world.id(777))).isEqualTo(-1);
+        assertThat(random.number("00000000-0000-0000-0000-000000000000")).isEqualTo(-1);
+        assertThat(random.value(777)).hasSize(1024);
+    }
 }
