@@ -167,13 +167,12 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     /**
-     * Deletes every item of a layer, however long that takes, and gives how many there were. Not atomic: an item that is put meanwhile may stay. If it fails, some may be gone; call it again.
+     * Deletes every item of a layer, and gives how many there were. An item that is put meanwhile may stay. It has no time limit while it gets on. After {@code OUTCOME_UNKNOWN} the servers go on with it; call it again to know when the layer is gone.
      */
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) ->
-                    new LayerDrop(scope, layer, deletes -> SplitBatch.submit(deletes, loops), done::accept).start());
+            return call((scope, done) -> new LayerDrop(scope, layer, done::accept).start());
         });
     }
 

@@ -46,11 +46,11 @@ public final class Write {
                 WriteSpec.NO_VALUE,
                 Condition.NONE,
                 0,
-                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0, false)));
+                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0)));
     }
 
     public static Write delete(String layer, String id) {
-        return new Write(WriteSpec.delete(Checks.name(layer, id), Extras.NONE));
+        return new Write(WriteSpec.delete(Checks.name(layer, id)));
     }
 
     public Write at(double lat, double lon) {
@@ -92,8 +92,7 @@ public final class Write {
                 UnsafeByteOperations.unsafeWrap(attributes),
                 spec.extras.patch(),
                 spec.extras.where(),
-                spec.extras.ttlMillis(),
-                false));
+                spec.extras.ttlMillis()));
     }
 
     /** The item is deleted this long after the write. Without it, a put leaves the item for good, and a patch keeps its time. */
@@ -106,8 +105,7 @@ public final class Write {
                 spec.extras.attributes(),
                 spec.extras.patch(),
                 spec.extras.where(),
-                ttl.plusNanos(999_999).toMillis(),
-                false));
+                ttl.plusNanos(999_999).toMillis()));
     }
 
     /** As {@link #ttl}, for a number from outside. */
@@ -170,7 +168,7 @@ public final class Write {
     }
 
     private Write where(Filter where) {
-        return with(new Extras(spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis(), false));
+        return with(new Extras(spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis()));
     }
 
     private Write with(Extras other) {
@@ -185,8 +183,7 @@ public final class Write {
                         spec.extras.attributes(),
                         change.apply(spec.extras.patch().toBuilder()).build(),
                         spec.extras.where(),
-                        spec.extras.ttlMillis(),
-                        false);
+                        spec.extras.ttlMillis());
     }
 
     private void checkNotDelete(String what) {

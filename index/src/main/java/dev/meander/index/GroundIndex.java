@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,25 @@ public final class GroundIndex {
         return row;
     }
 
+    /** Removes all items of the layer, and then gives the row and cell of each that was newer than that version, in key order. */
+    public void removeLayer(String name, long version, ObjLongConsumer<byte[]> newer) {
+        Layer layer = layers.remove(name);
+        if (layer != null) {
+            tally(layer, -1);
+            forEachNewer(layer.root, version, newer);
+        }
+    }
+
+    private static void forEachNewer(Node node, long version, ObjLongConsumer<byte[]> action) {
+        for (int i = 0; i < node.size; i++) {
+            if (node instanceof Branch branch) {
+                forEachNewer(branch.children[i], version, action);
+            } else if (node instanceof Block block && block.version(i) > version) {
+                action.accept(block.copy(i), block.cell(i));
+            }
+        }
+    }
+
     /** Moves the items at or after the key to a new index. Cuts one path of each layer's tree and shares the rest. */
     public GroundIndex splitOff(Key from) {
         GroundIndex rest = new GroundIndex();
@@ -108,6 +128,11 @@ public final class GroundIndex {
 
     public long count() {
         return count;
+    }
+
+    public long count(String layer) {
+        Layer found = layers.get(layer);
+        return found == null ? 0 : found.root.count();
     }
 
     /** Of ids, values and attributes. */

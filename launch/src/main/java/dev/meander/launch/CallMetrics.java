@@ -151,9 +151,7 @@ final class CallMetrics {
     }
 
     private static Stream<String> layersOf(LocateRequest request) {
-        return Stream.concat(
-                        layersOf(Stream.of(request.getName())),
-                        Stream.of(request.getCountLayer(), request.getOnlyLayer()))
+        return Stream.concat(layersOf(Stream.of(request.getName())), Stream.of(request.getCountLayer()))
                 .filter(layer -> !layer.isEmpty());
     }
 

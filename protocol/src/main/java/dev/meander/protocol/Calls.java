@@ -229,6 +229,8 @@ public final class Calls {
     private static boolean isServersRequest(Message message) {
         return message.hasPeer()
                 || message.hasStep()
+                || message.hasDrop()
+                || message.hasDropStep()
                 || message.hasSnapshot()
                 || message.hasMap()
                 || message.hasControl()

@@ -18,6 +18,7 @@ import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
+import dev.meander.server.drop.DropService;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeState;
@@ -73,6 +74,7 @@ public final class Node {
     private final StepService steps;
     private final WriteService writes;
     private final LocateService locator;
+    private final DropService drops;
     private final Relay relay;
     private final RecoveryService recovery;
 
@@ -108,6 +110,7 @@ public final class Node {
         this.steps = new StepService(shared, replicas);
         this.writes = new WriteService(shared, replicas, steps);
         this.locator = new LocateService(replicas, reads.queue(), shared.wallClock());
+        this.drops = new DropService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         shared.calls().setVersion(shared.version()::current, host::takeUp);
@@ -183,6 +186,7 @@ public final class Node {
         queries.tick();
         replicas.tick();
         writes.tick(loop.nanos());
+        drops.tick(loop.nanos());
         relay.tick(loop.nanos());
         cluster.tick();
         reception.setCluster(host.cluster());
@@ -220,6 +224,7 @@ public final class Node {
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);
+            case DROP, DROP_STEP -> drops.handle(message, reply);
             case PEER -> {
                 services.clock().observe(message.getClock());
                 reception.heardPeerOn(message.getMachine());

@@ -75,9 +75,9 @@ final class Reception {
 
     private static Link.Access accessFor(Message message) {
         return switch (message.getBodyCase()) {
-            case WRITE -> Link.Access.WRITE;
+            case WRITE, DROP -> Link.Access.WRITE;
             case RECOVERY -> Link.Access.ADMIN;
-            case STEP, PEER, SNAPSHOT -> Link.Access.PEER;
+            case STEP, DROP_STEP, PEER, SNAPSHOT -> Link.Access.PEER;
             default -> Link.Access.READ;
         };
     }

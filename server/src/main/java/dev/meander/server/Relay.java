@@ -44,7 +44,7 @@ final class Relay {
     void pass(Message request, Caller reply) {
         long node = request.getRelayTo();
         String address = services.addressOf(node);
-        boolean fromClient = request.hasWrite() || request.hasLocate();
+        boolean fromClient = request.hasWrite() || request.hasLocate() || request.hasDrop();
         if (!fromClient && !request.hasStep() && !request.hasPing()) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a request to pass on: " + request.getBodyCase()));
             return;

@@ -32,6 +32,9 @@ public final class Simulation {
     /** Of the runs with faults, one in so many mixes two builds. */
     private static final int ONE_UPGRADE_IN = 8;
 
+    /** One run in so many drops layers. */
+    private static final int ONE_DROPPING_IN = 5;
+
     /** The failure is null when every check passed. */
     public record Result(
             long seed,
@@ -56,7 +59,7 @@ public final class Simulation {
         world.limitEvents(MAX_EVENTS);
         Throwable failure = null;
         try {
-            new Simulation(world).run(seed % ONE_UPGRADE_IN == 0);
+            new Simulation(world).run(seed % ONE_UPGRADE_IN == 0, seed % ONE_DROPPING_IN == 3);
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -65,7 +68,7 @@ public final class Simulation {
         return new Result(seed, world.fingerprint(), world.counts(), failure);
     }
 
-    private void run(boolean upgrading) {
+    private void run(boolean upgrading, boolean dropping) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -97,6 +100,9 @@ public final class Simulation {
         boolean disastrous = !calm && world.chance(0.15);
         leases.start();
         workload.start();
+        if (dropping) {
+            workload.startFairs();
+        }
         meddler.start();
         for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {
             world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));

@@ -1,127 +1,52 @@
 package dev.meander.client.internal;
 
-import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
-import dev.meander.client.MeanderException;
-import dev.meander.client.Outcome;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
-import dev.meander.client.internal.read.LayerCount;
 import dev.meander.client.internal.read.Locate;
-import dev.meander.client.internal.write.WriteSpec;
-import dev.meander.geo.Span;
-import dev.meander.protocol.Filter;
-import dev.meander.protocol.ItemName;
-import dev.meander.protocol.RequestLimits;
-import dev.meander.protocol.Wire;
-import dev.meander.wire.LocateRequest;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import dev.meander.protocol.LayerNames;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropReply;
+import dev.meander.wire.Message;
 import java.util.function.LongConsumer;
 
 /**
- * Deletes a layer. It walks the homes side by side, and deletes each page of the layer's names by ordinary writes. So no
- * item escapes by moving, a late request can delete nothing twice, and a drop that fails can simply be made again.
+ * Has the servers drop a layer. The first request only gets the drop a name, under which all later ones start it or ask
+ * how far it is. So a request that comes late or twice deletes nothing more.
  */
 public final class LayerDrop {
-    /** Each has one page of deletes in flight. */
-    private static final int MAX_WALKS = 16;
-
-    private static final WriteSpec.Extras BACKGROUND =
-            new WriteSpec.Extras(ByteString.EMPTY, null, Filter.ALL, 0, true);
-
     private final Scope scope;
-    private final String layer;
-    private final Function<List<WriteSpec>, CompletableFuture<List<Outcome>>> batch;
     private final LongConsumer onDeleted;
-    private final ArrayDeque<Span> unwalked = new ArrayDeque<>();
-    private int walks;
-    private long deleted;
+    private DropReply last;
 
-    public LayerDrop(
-            Scope scope,
-            String layer,
-            Function<List<WriteSpec>, CompletableFuture<List<Outcome>>> batch,
-            LongConsumer onDeleted) {
+    public LayerDrop(Scope scope, String layer, LongConsumer onDeleted) {
         this.scope = scope;
-        this.layer = layer;
-        this.batch = batch;
         this.onDeleted = onDeleted;
+        this.last = DropReply.newBuilder()
+                .setDrop(Drop.newBuilder().setLayer(layer))
+                .build();
     }
 
     public void start() {
-        unwalked.addAll(LayerCount.homes(scope.cluster.map));
-        advance();
-    }
-
-    private void advance() {
-        int most = Math.min(MAX_WALKS, 1 + scope.options.maxWrites() / (4 * RequestLimits.MAX_WRITES));
-        while (walks < most && !unwalked.isEmpty()) {
-            walks++;
-            list(unwalked.remove(), ByteString.EMPTY);
-        }
-        if (walks == 0) {
-            onDeleted.accept(deleted);
-        }
-    }
-
-    private void list(Span rest, ByteString after) {
-        if (scope.hasEnded()) {
-            return;
-        }
-        if (rest.isEmpty()) {
-            walks--;
-            advance();
-            return;
-        }
-        scope.renew();
-        LocateRequest request = LocateRequest.newBuilder()
-                .setFrom(Wire.of(rest.start()))
-                .setAfter(after)
-                .setOnlyLayer(layer)
-                .build();
-        new Locate(scope, rest.start(), request, page -> {
-                    if (Locate.leadsOn(scope, rest.start(), after, page)) {
-                        List<WriteSpec> deletes = page.getPlacesList().stream()
-                                .map(place -> WriteSpec.delete(ItemName.of(place.getName()), BACKGROUND))
-                                .toList();
-                        delete(deletes, () -> list(new Span(Wire.key(page.getNext()), rest.end()), page.getAfter()));
-                    }
-                })
+        Drop drop = last.getDrop();
+        Message request = Message.newBuilder().setDrop(drop).build();
+        new Locate(scope, LayerNames.homeKey(drop.getLayer()), request, reply -> replied(reply.getDropReply()))
                 .resume();
     }
 
-    private void delete(List<WriteSpec> deletes, Runnable then) {
-        int count = Math.min(deletes.size(), scope.options.maxWrites());
-        if (count == 0) {
-            then.run();
+    private void replied(DropReply reply) {
+        if (reply.getDone()) {
+            onDeleted.accept(reply.getDeleted());
             return;
         }
-        CompletableFuture<?> unused = batch.apply(deletes.subList(0, count))
-                .whenCompleteAsync(
-                        (outcomes, thrown) -> {
-                            Throwable error = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-                            for (int i = 0; error == null && i < count; i++) {
-                                error = outcomes.get(i).error();
-                                deleted += outcomes.get(i).existed() ? 1 : 0;
-                            }
-                            if (error == null) {
-                                delete(deletes.subList(count, deletes.size()), then);
-                            } else {
-                                fail(error);
-                            }
-                        },
-                        scope.cluster.loop);
-    }
-
-    private void fail(Throwable cause) {
-        boolean denied = cause instanceof MeanderException error && error.code() == ErrorCode.UNAUTHORIZED;
-        scope.fail(
-                denied
-                        ? (MeanderException) cause
-                        : Errors.onLoop(ErrorCode.UNAVAILABLE, "a delete failed: " + cause.getMessage()));
+        if (reply.getSteps() != last.getSteps()) {
+            scope.renew();
+        }
+        last = reply;
+        scope.reword(error -> Errors.onLoop(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the drop has not ended, and may yet: "
+                        + (reply.getObstacle().isEmpty() ? error.getMessage() : reply.getObstacle())));
+        start();
     }
 }

@@ -8,12 +8,14 @@ import dev.meander.geo.Span;
 import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Note;
 import dev.meander.wire.RangeMeta;
@@ -115,6 +117,9 @@ public final class GroundState implements RangeState {
         if (command.hasForget()) {
             forget(command.getForget(), changes);
             return null;
+        }
+        if (command.hasDrop()) {
+            return erase(new LayerErasure(command.getDrop()), changes);
         }
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
@@ -249,6 +254,14 @@ public final class GroundState implements RangeState {
         }
         notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0));
         changes.deleteRow(name.groundKey(cell), name.bytes());
+    }
+
+    /** The floor stands in for the notes of the items that go. */
+    private DropStepReply erase(LayerErasure erasure, Changes changes) {
+        erasure.apply(span, index(), changes);
+        floor = Math.max(floor, erasure.highestVersion());
+        recount();
+        return DropStepReply.newBuilder().setSpan(Wire.of(span)).build();
     }
 
     private void forget(long number, Changes changes) {

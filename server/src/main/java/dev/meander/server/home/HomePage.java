@@ -158,6 +158,23 @@ final class HomePage {
         }
     }
 
+    /** Puts each row of a dropped layer through the clearing. */
+    void clear(LayerClearing clearing, Changes changes) {
+        for (int at = 0; at < rows.end(); at = rows.next(at)) {
+            if (rows.cell(at) != REMOVED && rows.isOfLayer(at, clearing.prefix)) {
+                int address = at;
+                HomeRow old = new HomeRow(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
+                HomeRow row = clearing.clear(old, rows.nameBytes(at), () -> rows.name(address));
+                receipts.replace(at, row == null ? List.of() : row.receipts());
+                deadlines.set(at, row == null ? 0 : row.deadline());
+                rows.set(at, row == null ? REMOVED : row.cell(), old.version());
+                removedBytes += row == null ? rows.size(at) : 0;
+            }
+        }
+        // Frees the places of the receipts, and the rows' room.
+        sweep(0, changes);
+    }
+
     /** Moves the rows from this key on into a new page of the same shift, and packs the others. */
     HomePage splitOff(long from) {
         HomeSlabs old = rows;

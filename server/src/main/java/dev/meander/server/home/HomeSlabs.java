@@ -92,6 +92,15 @@ final class HomeSlabs {
         return name;
     }
 
+    /** Whether the row's name has this prefix, which is that of a layer. */
+    boolean isOfLayer(int at, byte[] prefix) {
+        int from = offset(at) + NAME;
+        return code(at) != 0
+                ? Arrays.equals(layers.prefix(code(at)), prefix)
+                : rest(at) > prefix.length
+                        && Arrays.equals(slab(at), from, from + prefix.length, prefix, 0, prefix.length);
+    }
+
     boolean isNamed(int at, byte[] name) {
         int from = offset(at) + NAME;
         return layers.starts(name, code(at))

@@ -13,6 +13,10 @@ import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
@@ -25,6 +29,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
@@ -70,6 +75,7 @@ public final class HomeState implements RangeState {
     private @Nullable LayerCounts counts;
     private final PendingChanges pending = new PendingChanges();
 
+    private final LayerCuts cuts;
     private long items;
     private long bytes;
     private long highestVersion;
@@ -93,6 +99,7 @@ public final class HomeState implements RangeState {
         this.highestVersion = meta.getMark();
         this.expiring = meta.getExpiring();
         this.forgotten = meta.getForgotten();
+        this.cuts = new LayerCuts(meta.getCutsList());
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
                 .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
@@ -108,8 +115,8 @@ public final class HomeState implements RangeState {
 
     /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item. */
     @Nullable
-    Change arrived(byte[] name, HomeRow row) {
-        Pending found = pending.of(new ItemName(name), row);
+    Change arrived(ItemName name, HomeRow row) {
+        Pending found = pending.of(name, row);
         return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
     }
 
@@ -126,6 +133,29 @@ public final class HomeState implements RangeState {
         return expiring > 0 && (table == null ? earliestDeadline : table.earliestDeadline()) <= millis;
     }
 
+    /** Whether a drop has deleted this version of the item, though its row may still be here and on the ground. */
+    boolean isDropped(ItemName name, long version) {
+        return cuts.covers(name, version);
+    }
+
+    /** Those whose rows this home has yet to clear. */
+    public Stream<Drop> unfinishedDrops() {
+        return cuts.unfinished();
+    }
+
+    /** How far this home is with the drop. Needs no rows. */
+    public DropStepReply report(Drop drop) {
+        DropStepReply.Builder reply = DropStepReply.newBuilder().setSpan(Wire.of(span));
+        Cut cut = cuts.of(drop);
+        if (cut != null) {
+            reply.setCut(cut)
+                    .setPending(pending.all().stream()
+                            .anyMatch(each -> each.change.getVersion() <= cut.getVersion()
+                                    && each.name.layer().equals(drop.getLayer())));
+        }
+        return reply.build();
+    }
+
     long forgotten() {
         return forgotten;
     }
@@ -136,6 +166,9 @@ public final class HomeState implements RangeState {
 
     @Override
     public boolean needsRows(Command command) {
+        if (command.hasDrop()) {
+            return command.getDrop().getKind() == DropStep.Kind.CLEAR;
+        }
         HomeBatch batch = command.getHome();
         return !command.hasForget() && (!batch.getFresh() || batch.getAgainCount() > 0);
     }
@@ -145,7 +178,12 @@ public final class HomeState implements RangeState {
     public @Nullable Object apply(Command command, Changes changes) {
         if (command.hasForget()) {
             forgotten = Math.max(forgotten, command.getForget());
+            cuts.forget(forgotten);
             return null;
+        }
+        if (command.hasDrop()) {
+            take(command.getDrop(), changes);
+            return report(command.getDrop().getDrop());
         }
         HomeBatch batch = command.getHome();
         for (Place done : batch.getDoneList()) {
@@ -172,6 +210,30 @@ public final class HomeState implements RangeState {
         return decisions;
     }
 
+    private void take(DropStep step, Changes changes) {
+        Drop drop = step.getDrop();
+        Cut cut = cuts.of(drop);
+        if (step.getKind() == DropStep.Kind.CUT && cut == null && drop.getStamp() >= forgotten) {
+            // Its version is above its stamp, so a repeat that comes once the cut is forgotten fails the test above.
+            long version = nextVersion(Math.max(step.getClock(), drop.getStamp() + 1));
+            cuts.put(Cut.newBuilder().setDrop(drop).setVersion(version).build());
+        } else if (step.getKind() == DropStep.Kind.CLEAR && cut != null && cut.getCleared() == 0) {
+            LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
+            table().clear(clearing, changes);
+            clearing.finish(span);
+            items -= clearing.items;
+            bytes -= clearing.nameBytes;
+            expiring -= clearing.expiring;
+            if (counts != null) {
+                counts.remove(drop.getLayer(), clearing.items);
+            }
+            cuts.put(cut.toBuilder()
+                    .setCleared(nextVersion(0))
+                    .setDeleted(clearing.items)
+                    .build());
+        }
+    }
+
     private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
         HomeRow row = table == null ? HomeRow.ABSENT : table.get(name);
         if (!batch.getFresh() && pending.of(name, row) != null) {
@@ -194,27 +256,37 @@ public final class HomeState implements RangeState {
             return new Decision(result(last), null, last.existed(), true);
         }
         // A write's version is above its stamp, so any write whose receipt has expired fails the second test.
-        if ((last != null && write.getStamp() < last.stamp()) || write.getStamp() < forgotten) {
+        if ((last != null && write.getStamp() < last.stamp())
+                || write.getStamp() < forgotten
+                || cuts.mayHaveCleared(name, write.getStamp())) {
             return STALE;
         }
+        boolean exists = isItem(name, row);
         highestVersion += Integer.toUnsignedLong(write.getFolded());
         long version = nextVersion(Math.max(batch.getClock(), write.getStamp() + 1));
         boolean conflict = write.getUnmet()
-                || (write.getIfAbsent() && row.exists())
-                || (needsItem(write) && !row.exists())
-                || (write.getIfVersion() != 0 && (!row.exists() || row.version() != write.getIfVersion()));
+                || (write.getIfAbsent() && exists)
+                || (needsItem(write) && !exists)
+                || (write.getIfVersion() != 0 && (!exists || row.version() != write.getIfVersion()));
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
-        Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, row.exists(), conflict);
+        Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, exists, conflict);
         List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
         if (conflict || (write.getDelete() && !row.exists())) {
             store(name, row, row.with(receipts), changes);
-            return new Decision(result(receipt), null, row.exists(), false);
+            return new Decision(result(receipt), null, exists, false);
         }
         long to = write.getDelete() ? HomeRow.NOWHERE : write.getPatch().getKeepPosition() ? row.cell() : cell;
         long deadline = write.getDelete()
                 ? 0
-                : write.getTtlMs() > 0 ? batch.getLatestMs() + write.getTtlMs() : write.hasPatch() ? row.deadline() : 0;
+                : write.getTtlMs() > 0
+                        ? batch.getLatestMs() + write.getTtlMs()
+                        : write.hasPatch() && exists ? row.deadline() : 0;
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), changes);
+    }
+
+    /** The row of a dropped item still says where the ground may have it, so a write departs from there. */
+    boolean isItem(ItemName name, HomeRow row) {
+        return row.exists() && !isDropped(name, row.version());
     }
 
     private static boolean needsItem(Write write) {
@@ -225,6 +297,7 @@ public final class HomeState implements RangeState {
 
     /** Stores the row that a write leads to, and holds its change for the ground. */
     private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, Changes changes) {
+        boolean existed = isItem(name, old);
         Change.Builder change = Change.newBuilder()
                 .setName(write.getName())
                 .setVersion(row.version())
@@ -233,7 +306,7 @@ public final class HomeState implements RangeState {
             change.setDeleted(true);
         } else {
             ByteString attributes = write.getAttributes();
-            if (write.hasPatch() && old.exists()) {
+            if (write.hasPatch() && existed) {
                 change.setPatch(write.getPatch());
             } else if (write.hasPatch()) {
                 attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
@@ -253,7 +326,7 @@ public final class HomeState implements RangeState {
         Pending logged = new Pending(name, change.build());
         pending.add(logged);
         store(name, old, row, changes);
-        return new Decision(null, logged, old.exists(), false);
+        return new Decision(null, logged, existed, false);
     }
 
     /** Gives a change that met a floor a newer version. */
@@ -264,8 +337,10 @@ public final class HomeState implements RangeState {
         }
         ItemName name = old.name;
         long version = nextVersion(clock);
-        Pending renumbered =
-                new Pending(name, old.change.toBuilder().setVersion(version).build());
+        // A newer version must not lift an item out of a drop.
+        boolean dropped = isDropped(name, again.getVersion());
+        Change.Builder change = dropped ? deletion(old.change) : old.change.toBuilder();
+        Pending renumbered = new Pending(name, change.setVersion(version).build());
         pending.add(renumbered);
         HomeRow row = table().get(name);
         List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
@@ -273,8 +348,19 @@ public final class HomeState implements RangeState {
                         ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
                         : r)
                 .toList();
-        store(name, row, new HomeRow(row.cell(), version, row.deadline(), receipts), changes);
+        HomeRow next = dropped
+                ? new HomeRow(HomeRow.NOWHERE, version, receipts)
+                : new HomeRow(row.cell(), version, row.deadline(), receipts);
+        store(name, row, next, changes);
         return new Decision(null, renumbered, true, false);
+    }
+
+    /** Takes away the copy that a change which has not arrived would have replaced. */
+    private static Change.Builder deletion(Change change) {
+        return Change.newBuilder()
+                .setName(change.getName())
+                .setDeleted(true)
+                .setOrigin(change.hasOrigin() ? change.getOrigin() : change.getCell());
     }
 
     private void mend(HomeMend mend, Changes changes) {
@@ -362,6 +448,7 @@ public final class HomeState implements RangeState {
                 .setMark(highestVersion)
                 .setExpiring(expiring)
                 .setForgotten(forgotten)
+                .addAllCuts(cuts.all())
                 .addAllPending(pending.all().stream().map(each -> each.change).toList())
                 .build();
     }
@@ -429,6 +516,10 @@ public final class HomeState implements RangeState {
                 .setItems(totals[0])
                 .setBytes(totals[1])
                 .setExpiring(totals[2])
+                .clearCuts()
+                .addAllCuts(cuts.all().stream()
+                        .map(cut -> cut.toBuilder().clearDeleted().build())
+                        .toList())
                 .clearPending()
                 .addAllPending(pending.all().stream()
                         .filter(each -> !each.name.homeKey().isBefore(from))

@@ -122,6 +122,13 @@ final class HomeTable {
         return endOf(page, from);
     }
 
+    void clear(LayerClearing clearing, Changes changes) {
+        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
+            directory[slot(key)].clear(clearing, changes);
+        }
+        measure();
+    }
+
     long earliestDeadline() {
         return earliestDeadline;
     }

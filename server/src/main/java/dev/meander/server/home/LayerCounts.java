@@ -26,6 +26,10 @@ final class LayerCounts {
         }
     }
 
+    void remove(String layer, long items) {
+        layers.remove(layer, Math.toIntExact(items));
+    }
+
     long of(String layer) {
         return layers.count(layer);
     }

@@ -1,6 +1,5 @@
 package dev.meander.server.home;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -30,7 +29,7 @@ public final class LocateService {
     /** Reached only where many names share one key, so that the table cannot divide them. */
     private static final int MAX_LISTED = 2 * PAGE_ITEMS;
 
-    /** Of rows for one page, however few of them are of the layer that is wanted. */
+    /** Of rows for one page, however many of them a drop has deleted. */
     private static final int MAX_READ = 4 * PAGE_ITEMS;
 
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
@@ -75,7 +74,7 @@ public final class LocateService {
         HomeState state = (HomeState) home.state();
         LocateReply.Builder reply = LocateReply.newBuilder();
         if (name != null) {
-            add(state, name.bytes(), state.table().get(name), reply);
+            add(state, name, state.table().get(name), reply);
         } else if (request.getCountLayers() || !request.getCountLayer().isEmpty()) {
             if (!home.span().start().equals(key)) {
                 return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
@@ -97,7 +96,6 @@ public final class LocateService {
 
     private static void list(HomeState state, long from, LocateRequest request, long end, LocateReply.Builder reply) {
         ItemName last = ItemName.of(request.getAfter());
-        String layer = request.getOnlyLayer();
         long next = from;
         // Items on their way carry their values, so those end a page early.
         for (int read = 0;
@@ -109,8 +107,7 @@ public final class LocateService {
             List<Listed> some = new ArrayList<>();
             next = state.table().list(next, (name, row) -> some.add(new Listed(new ItemName(name), row)));
             read += some.size();
-            some.removeIf(listed -> (listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0)
-                    || !(layer.isEmpty() || layer.equals(listed.name.layer())));
+            some.removeIf(listed -> listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0);
             if (some.size() > MAX_LISTED) {
                 some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
                         .thenComparing(Listed::name));
@@ -119,35 +116,16 @@ public final class LocateService {
                         .setAfter(some.getLast().name.toWire());
             }
             for (Listed listed : some) {
-                if (layer.isEmpty()) {
-                    add(state, listed.name.bytes(), listed.row, reply);
-                } else {
-                    reply.addPlaces(Place.newBuilder().setName(listed.name.toWire()));
-                }
+                add(state, listed.name, listed.row, reply);
             }
         }
         if (!reply.hasNext()) {
             reply.setNext(Wire.of(new Key(next, 0)));
         }
-        if (!layer.isEmpty()) {
-            addDeparting(state, layer, new Span(new Key(from, 0), new Key(next, 0)), reply);
-        }
     }
 
-    /** The home has no item of these names, but a search may still find one. A drop must wait for them too. */
-    private static void addDeparting(HomeState state, String layer, Span listed, LocateReply.Builder reply) {
-        for (HomeState.Pending pending : state.pending()) {
-            if (pending.change.getDeleted()
-                    && !pending.arrived
-                    && listed.contains(pending.name.homeKey())
-                    && layer.equals(pending.name.layer())) {
-                reply.addPlaces(Place.newBuilder().setName(pending.name.toWire()));
-            }
-        }
-    }
-
-    private static void add(HomeState state, byte[] name, HomeRow row, LocateReply.Builder reply) {
-        if (!row.exists()) {
+    private static void add(HomeState state, ItemName name, HomeRow row, LocateReply.Builder reply) {
+        if (!state.isItem(name, row)) {
             return;
         }
         Change pending = state.arrived(name, row);
@@ -157,7 +135,7 @@ public final class LocateService {
                                 .sum()
                         > MAX_ARRIVING_BYTES) {
             reply.addPlaces(Place.newBuilder()
-                    .setName(UnsafeByteOperations.unsafeWrap(name))
+                    .setName(name.toWire())
                     .setCell(row.cell())
                     .setVersion(row.version()));
         } else {

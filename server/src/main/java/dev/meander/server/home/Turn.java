@@ -344,8 +344,9 @@ final class Turn implements GroundCaller.Sender {
         @Override
         public void stepped(StepReply.Result result, long floor) {
             inspection = null;
-            verdict = result;
-            if (result == StepReply.Result.SUPERSEDED) {
+            // What a dropped item held says nothing about a write that finds no item.
+            verdict = home.state.isDropped(name, originVersion) ? StepReply.Result.DONE : result;
+            if (result == StepReply.Result.SUPERSEDED && !home.state.isDropped(name, originVersion)) {
                 home.end();
             } else {
                 home.log.add(Turn.this);

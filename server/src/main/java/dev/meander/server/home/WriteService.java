@@ -98,6 +98,14 @@ public final class WriteService {
         ground.tick(nowNanos);
     }
 
+    /** Has a home log the changes that are done, without waiting for writes that they could ride with. */
+    public void logDone(long home) {
+        HomeLeader leader = leaders.get(home);
+        if (leader != null) {
+            leader.log.tick(services.loop().nanos());
+        }
+    }
+
     /** The servers that this one's homes reach only through others. */
     public List<Long> detoured() {
         return ground.detoured();

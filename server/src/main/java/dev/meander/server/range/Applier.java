@@ -92,7 +92,11 @@ final class Applier {
     }
 
     private static boolean changesRows(Command command) {
-        return command.hasSteps() || command.hasHome() || command.hasForget() || command.hasSplit();
+        return command.hasSteps()
+                || command.hasHome()
+                || command.hasForget()
+                || command.hasSplit()
+                || command.hasDrop();
     }
 
     private @Nullable Object apply(LogEntry entry, Command command) {

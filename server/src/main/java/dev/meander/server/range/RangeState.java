@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * resident. It hands changed rows to the next checkpoint as it goes, so eviction costs nothing.
  */
 public interface RangeState {
+    /**
+     * A drop culls its layer from the disk if that is more than one in so many of a range's items. Fewer are deleted
+     * row by row, since every read of the disk pays a little for each cull until the next sweep.
+     */
+    int CULL_ONE_IN = 64;
+
     /** Makes the state, not resident, of the kind that the span belongs to. */
     interface Factory {
         RangeState create(Span span, RangeMeta meta);

@@ -9,6 +9,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.HomeRow;
+import dev.meander.server.home.LayerCuts;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
@@ -28,6 +29,7 @@ final class EvidencePage implements Disk.RowReader {
     private final Key end;
     private final Span homes;
     private final Map<Long, Change> pending;
+    private final LayerCuts cuts;
     private final RecoveryReply.Builder page = RecoveryReply.newBuilder();
     private int room;
 
@@ -38,6 +40,7 @@ final class EvidencePage implements Disk.RowReader {
         end = Key.min(range.end(), Wire.key(scan.getEnd()));
         homes = Wire.span(scan.getHomes());
         pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
+        cuts = new LayerCuts(meta.getCutsList());
         room = pageBytes;
         page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
     }
@@ -75,6 +78,9 @@ final class EvidencePage implements Disk.RowReader {
         Change change = pending.get(row.version());
         if (change != null && change.getName().equals(home.getName())) {
             home.setPending(change.toBuilder().clearName().clearValue().clearAttributes());
+        } else if (row.exists() && cuts.covers(new ItemName(name), row.version())) {
+            // A drop has deleted it, so the ground may rightly lack it.
+            home.setCell(HomeRow.NOWHERE).setVersion(row.version() + 1);
         }
         add(home);
     }

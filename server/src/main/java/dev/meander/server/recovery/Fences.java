@@ -76,7 +76,8 @@ final class Fences {
             noteAwake();
             return tellIfGivenUp(message.getPeer().getFrom()) || !awaited.isEmpty() || isGivenUp(services.node());
         }
-        boolean refused = message.hasStep() && tellIfGivenUp(message.getStep().getSender());
+        boolean refused = (message.hasStep() && tellIfGivenUp(message.getStep().getSender()))
+                || (message.hasDropStep() && tellIfGivenUp(message.getDropStep().getSender()));
         if (refused) {
             reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the cluster has given up the sender's disk"));
         }

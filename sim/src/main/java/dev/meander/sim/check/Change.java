@@ -50,6 +50,12 @@ public final class Change {
 
     boolean existed;
 
+    /** It stands for its layer's drop: a delete whose version nobody learns. */
+    boolean drop;
+
+    /** The latest time at which the item that it leaves can have been put. Set by its timeline. */
+    long putBy = Long.MAX_VALUE;
+
     /** Set by its timeline. */
     State state = new State();
 

@@ -26,6 +26,15 @@ public final class History {
         return change;
     }
 
+    /** A change for each of these names, which must be all that the layer will ever have. */
+    public List<Change> beginDrop(List<Name> names, long now) {
+        List<Change> deletes = names.stream()
+                .map(name -> begin(name, null, 0, Change.Condition.NONE, now))
+                .toList();
+        deletes.forEach(delete -> delete.drop = true);
+        return deletes;
+    }
+
     public void end(Change change, Change.Outcome outcome, long version, boolean existed, long now) {
         change.outcome = outcome;
         change.version = version;

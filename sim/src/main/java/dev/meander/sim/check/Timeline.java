@@ -78,13 +78,36 @@ final class Timeline {
             }
             previous = change;
         }
+        previous = changes.getFirst();
+        for (Change change : known) {
+            boolean inherits = change.details.patch() != null && change.saved() && change.existed;
+            change.putBy = inherits
+                    ? predecessors(previous, change)
+                            .filter(last -> !last.isDelete())
+                            .mapToLong(last -> last.putBy)
+                            .max()
+                            .orElse(Long.MAX_VALUE)
+                    : change.saved() ? change.end : Long.MAX_VALUE;
+            previous = change;
+        }
+    }
+
+    /** Whether a drop that had ended by that time has surely deleted what the change left, however it was patched. */
+    private boolean isDroppedBy(long time, Change change) {
+        return !change.isDelete()
+                && changes.stream()
+                        .anyMatch(drop -> drop.drop && drop.saved() && drop.end < time && change.putBy < drop.begin);
     }
 
     /** The one before it by version, and those that nobody saw and that may have come between the two. */
     Stream<Change> predecessors(Change previous, Change change) {
         long end = change.saved() ? change.end : Long.MAX_VALUE;
         return Stream.concat(
-                Stream.of(previous), changes.stream().filter(hidden -> hidden.isHidden() && hidden.begin <= end));
+                Stream.of(previous).filter(last -> !isDroppedBy(change.begin, last)),
+                changes.stream()
+                        .filter(hidden -> hidden.begin <= end
+                                && (hidden.isHidden()
+                                        || (hidden.drop && hidden.saved() && hidden.end >= previous.begin))));
     }
 
     /** The writes that a read between these times may take for the item's last. */
@@ -100,7 +123,8 @@ final class Timeline {
         List<Change> visible = new ArrayList<>();
         for (Change change : changes) {
             boolean replaced = (change.version != 0 && change.version < newestVersion)
-                    || (change.saved() && change.end < latestBegin);
+                    || (change.saved() && change.end < latestBegin)
+                    || isDroppedBy(begin, change);
             if (change.begin <= end && !change.refused() && !replaced) {
                 visible.add(change);
             }

@@ -38,7 +38,7 @@ final class WriteCheck {
     /** A conflict, or a delete that found nothing, is a read. */
     private static void checkWithoutEffect(Timeline item, Change change) {
         boolean conflict = change.outcome == Outcome.CONFLICT;
-        if (!conflict && !(change.saved() && change.version == 0)) {
+        if (change.drop || (!conflict && !(change.saved() && change.version == 0))) {
             return;
         }
         if (!conflict && (!change.isDelete() || change.existed)) {

@@ -36,7 +36,7 @@ final class DiskCheck {
         this.cluster = cluster;
     }
 
-    /** Whether every replica of a range has applied equally far, has that on its disk, and has no change pending. */
+    /** Whether every replica of a range has applied equally far, has that on its disk, and has no change or drop pending. */
     boolean ready() {
         Map<Long, Long> applied = new HashMap<>();
         for (Machine machine : cluster.running()) {
@@ -45,7 +45,8 @@ final class DiskCheck {
                 long index = range.getValue();
                 if (applied.computeIfAbsent(range.getKey(), id -> index) != index
                         || saved.getRaft().getBaseIndex() != index
-                        || saved.getMeta().getPendingCount() > 0) {
+                        || saved.getMeta().getPendingCount() > 0
+                        || saved.getMeta().getCutsList().stream().anyMatch(cut -> cut.getCleared() == 0)) {
                     return false;
                 }
             }

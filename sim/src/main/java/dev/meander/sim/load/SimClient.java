@@ -127,6 +127,30 @@ public final class SimClient {
         });
     }
 
+    /** Drops the layer of these names, which must be all that it will ever have. */
+    public void drop(List<Name> names, Runnable done) {
+        begin(() -> {
+            long began = world.now();
+            List<Change> deletes = history.beginDrop(names, began);
+            world.trace(() -> computer + " begins to drop " + names.getFirst().layer());
+            await(client.dropLayer(names.getFirst().layer()), (count, error) -> {
+                Change.Outcome kind = error == null
+                        ? Change.Outcome.SAVED
+                        : error.code() == ErrorCode.OUTCOME_UNKNOWN ? Change.Outcome.UNKNOWN : Change.Outcome.REFUSED;
+                deletes.forEach(delete -> history.end(delete, kind, 0, false, world.now()));
+                world.count("drop." + kind.name().toLowerCase(Locale.ROOT));
+                world.trace(() -> computer + " ends the drop: " + count + " " + error);
+                boolean excused =
+                        String.valueOf(error).contains("longer to reach") && world.now() - began > retentionNanos;
+                if (error != null && !excused) {
+                    failed(error);
+                }
+                running--;
+                done.run();
+            });
+        });
+    }
+
     public void read(Question question, Pace pace, Consumer<Result> done) {
         begin(() -> {
             Reading reading = new Reading(question, pace, done);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,7 @@ public final class Workload {
     private final Map<Name, Long> versions = new HashMap<>();
     private final int maxPadding;
     private final long restNanos;
+    private int fairs;
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
@@ -85,6 +87,69 @@ public final class Workload {
         }
     }
 
+    /** Adds fairs: layers whose items get every kind of write, and which are dropped a few times meanwhile. */
+    public void startFairs() {
+        for (long i = world.between(1, 2); i > 0; i--) {
+            holdFair();
+        }
+    }
+
+    /** Each has a new layer, since after a drop of unknown outcome the checks can demand little of the old one. */
+    private void holdFair() {
+        String layer = "fair" + fairs++;
+        List<Name> names = IntStream.range(0, (int) world.between(1, 24))
+                .mapToObj(i -> new Name(layer, "f" + i))
+                .toList();
+        List<Edit> puts = names.stream()
+                .map(name -> move(new Resident(name, world.pick(towns))))
+                .toList();
+        world.pick(clients).write(puts, outcomes -> dropFair(names));
+    }
+
+    private void dropFair(List<Name> names) {
+        rest(() -> {
+            // Writes and reads of the layer crowd round the drop, which is over in moments.
+            long spanNanos = world.pick(List.of(30L, 300L)) * MILLIS;
+            for (int i = 0; i < 12; i++) {
+                world.after(1 + world.random().nextLong(spanNanos), () -> visit(names));
+            }
+            world.after(1 + world.random().nextLong(spanNanos / 2), () -> {
+                if (!stopped) {
+                    world.pick(clients).drop(names, () -> {
+                        visit(names);
+                        world.after(
+                                world.between(MILLIS, 2000 * MILLIS),
+                                () -> rest(world.chance(0.5) ? this::holdFair : () -> dropFair(names)));
+                    });
+                }
+            });
+        });
+    }
+
+    private void visit(List<Name> names) {
+        if (stopped) {
+            return;
+        }
+        Name name = world.pick(names);
+        Question question = world.chance(0.3)
+                ? Question.get(name)
+                : new Question(
+                        Kind.SEARCH,
+                        world.pick(towns).circle(),
+                        List.of(name.layer()),
+                        null,
+                        0,
+                        false,
+                        true,
+                        new Terms(List.of(), null, null));
+        Edit edit = world.chance(0.4) ? patch(name, world.pick(towns), Condition.NONE, 0, List.of()) : drift(name);
+        world.pick(clients).write(List.of(edit), outcomes -> {
+            if (!stopped) {
+                world.pick(clients).read(question, Pace.EAGER, result -> {});
+            }
+        });
+    }
+
     public void stop() {
         stopped = true;
     }
@@ -107,7 +172,7 @@ public final class Workload {
     }
 
     private void write(SimClient client) {
-        List<Edit> edits = Stream.generate(() -> world.chance(0.6) ? bounce() : drift())
+        List<Edit> edits = Stream.generate(() -> world.chance(0.6) ? bounce() : drift(world.pick(drifters).name))
                 .limit(world.chance(0.1) ? world.between(2, 8) : 1)
                 .toList();
         client.write(edits, outcomes -> {
@@ -168,8 +233,7 @@ public final class Workload {
                 .toList();
     }
 
-    private Edit drift() {
-        Name name = world.pick(drifters).name;
+    private Edit drift(Name name) {
         Condition condition = switch (world.random().nextInt(8)) {
             case 0 -> Condition.ABSENT;
             case 1 -> Condition.PRESENT;

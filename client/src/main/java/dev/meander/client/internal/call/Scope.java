@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** One call of the user's, other than a write. When it ends, so do all the operations that work for it. */
 public final class Scope {
@@ -47,6 +48,7 @@ public final class Scope {
     private long deadlineNanos;
     private int parts;
     private boolean ended;
+    private UnaryOperator<MeanderException> rewording = UnaryOperator.identity();
     private Runnable releaseTables = () -> {};
 
     public Scope(
@@ -82,6 +84,11 @@ public final class Scope {
     /** Starts the timeout anew, which only a long answer may do, for its next page. */
     public void renew() {
         deadlineNanos = cluster.loop.nanos() + options.timeout().toNanos();
+    }
+
+    /** For a call that has begun to change something: whatever fails it from now on must say so. */
+    public void reword(UnaryOperator<MeanderException> rewording) {
+        this.rewording = rewording;
     }
 
     /** Counts memory until the call ends, and fails the call if there is none. */
@@ -136,7 +143,7 @@ public final class Scope {
     public void fail(MeanderException error) {
         if (!ended) {
             end();
-            onFailure.accept(error);
+            onFailure.accept(rewording.apply(error));
         }
     }
 }

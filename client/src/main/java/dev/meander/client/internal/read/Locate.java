@@ -23,13 +23,22 @@ public final class Locate extends Operation {
     private static final long WATCH_NANOS = 100_000_000;
 
     private final Key key;
-    private final LocateRequest request;
-    private final Consumer<LocateReply> onReply;
+    private final Message request;
+    private final Consumer<Message> onReply;
     private final LeaderSearch search;
     private @Nullable Peer asked;
     private String lastRefusal = "";
 
     public Locate(Scope scope, Key key, LocateRequest request, Consumer<LocateReply> onReply) {
+        this(
+                scope,
+                key,
+                Message.newBuilder().setLocate(request).build(),
+                reply -> onReply.accept(reply.getLocateReply()));
+    }
+
+    /** For any request that may be repeated. {@code onReply} hears of no failure. */
+    public Locate(Scope scope, Key key, Message request, Consumer<Message> onReply) {
         super(scope);
         this.key = key;
         this.request = request;
@@ -65,7 +74,7 @@ public final class Locate extends Operation {
         Peer peer = route == null ? null : search.next(route, now);
         asked = peer;
         if (route != null && peer != null) {
-            Message.Builder message = Message.newBuilder().setLocate(request);
+            Message.Builder message = request.toBuilder();
             cluster.peers.call(
                     peer, message, cluster.map.failover().electionNanos(), reply -> replied(peer, route, reply));
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
@@ -81,15 +90,15 @@ public final class Locate extends Operation {
         if (hasEnded()) {
             return;
         }
-        if (reply.hasLocateReply()) {
+        if (reply.hasLocateReply() || reply.hasDropReply()) {
             end();
             cluster.outages.served(key);
-            onReply.accept(reply.getLocateReply());
+            onReply.accept(reply);
             return;
         }
         Failure failure = reply.getFailure();
         switch (failure.getCode()) {
-            case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED -> fail(Errors.of(failure));
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED, CONFLICT -> fail(Errors.of(failure));
             default -> {
                 lastRefusal = Peers.isLost(reply) ? lastRefusal : failure.getMessage();
                 search.refusedBy(peer, route);

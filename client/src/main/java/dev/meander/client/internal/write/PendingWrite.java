@@ -117,8 +117,7 @@ public final class PendingWrite {
                 .setIfVersion(write.version)
                 .setAttributes(extras.attributes())
                 .setWhere(extras.where().toWire())
-                .setTtlMs(extras.ttlMillis())
-                .setBackground(extras.background());
+                .setTtlMs(extras.ttlMillis());
         return (extras.patch() == null ? wire : wire.setPatch(extras.patch())).build();
     }
 

@@ -18,9 +18,8 @@ public final class WriteSpec {
     }
 
     /** What few writes have, kept apart so that the millions of an import stay small. */
-    public record Extras(
-            ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis, boolean background) {
-        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, false);
+    public record Extras(ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis) {
+        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0);
     }
 
     public final ItemName name;
@@ -51,8 +50,8 @@ public final class WriteSpec {
         this.extras = extras;
     }
 
-    public static WriteSpec delete(ItemName name, Extras extras) {
-        return new WriteSpec(name, true, 0, 0, NO_VALUE, Condition.NONE, 0, extras);
+    public static WriteSpec delete(ItemName name) {
+        return new WriteSpec(name, true, 0, 0, NO_VALUE, Condition.NONE, 0, Extras.NONE);
     }
 
     /** Of its value and fields. */

@@ -1,0 +1,20 @@
+package dev.meander.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.meander.geo.Key;
+
+/** What stands for a whole layer among the names of items. */
+public final class LayerNames {
+    private LayerNames() {}
+
+    /** The bytes that the {@link ItemName}s of this layer start with, and no others. */
+    public static byte[] prefix(String layer) {
+        return ItemName.of(layer.getBytes(UTF_8), new byte[0]).bytes();
+    }
+
+    /** The leader of the home that owns this key runs the layer's drops. */
+    public static Key homeKey(String layer) {
+        return new ItemName(prefix(layer)).homeKey();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.meander.server.drop;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.home.HomeState;
+import dev.meander.server.range.Leadership;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Command;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.DropStepRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Logs the steps of drops in the ranges that this server leads, and replies once they are complete. */
+record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
+    void handle(DropStepRequest request, Consumer<Message.Builder> reply) {
+        Key key = Wire.key(request.getKey());
+        DropStep step = request.getStep();
+        if (RangeKind.of(key) != (step.getKind() == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "not a step for a range of this kind"));
+            return;
+        }
+        Replica replica = replicas.owning(key);
+        Leadership leader = replica == null ? null : replica.leadership().orElse(null);
+        if (replica == null) {
+            reply.accept(Message.newBuilder().setFailure(replicas.notHere(key)));
+        } else if (leader == null) {
+            pass(request, replica, reply);
+        } else {
+            log(step, replica, leader, reply);
+        }
+    }
+
+    /** The sender may have no link to the leader. */
+    private void pass(DropStepRequest request, Replica replica, Consumer<Message.Builder> reply) {
+        long leader = replica.hint().getLeader();
+        String address = services.addressOf(leader);
+        if (request.getPassed() || address == null || leader == services.node()) {
+            reply.accept(Message.newBuilder().setFailure(replica.notLeader()));
+            return;
+        }
+        services.calls()
+                .call(
+                        address,
+                        Message.newBuilder().setDropStep(request.toBuilder().setPassed(true)),
+                        services.map().failover().callNanos(),
+                        answer -> reply.accept(answer.toBuilder()));
+    }
+
+    private void log(DropStep step, Replica replica, Leadership leader, Consumer<Message.Builder> reply) {
+        Consumer<DropStepReply> answer = taken -> {
+            if (taken.getPending()) {
+                logDone.accept(replica.id());
+            }
+            reply.accept(Message.newBuilder().setDropStepReply(taken));
+        };
+        Failure obstacle = leader.obstacle();
+        if (obstacle != null) {
+            reply.accept(Message.newBuilder().setFailure(obstacle));
+            return;
+        }
+        // A cut that waits for the ground is asked about again and again, which needs no entry.
+        DropStepReply known =
+                step.getKind() == DropStep.Kind.CUT ? ((HomeState) replica.state()).report(step.getDrop()) : null;
+        if (known != null && known.hasCut()) {
+            answer.accept(known);
+            return;
+        }
+        Runnable lost = () -> reply.accept(Message.newBuilder().setFailure(replica.notLeader()));
+        Command command = Command.newBuilder()
+                .setDrop(step.toBuilder().setClock(services.clock().now()))
+                .build();
+        if (!leader.propose(command, result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {
+            lost.run();
+        }
+    }
+}
