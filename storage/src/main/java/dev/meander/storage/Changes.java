@@ -57,6 +57,10 @@ public final class Changes {
     private final List<RowBlock> chunks = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private final ArrayDeque<RowBlock> spare = new ArrayDeque<>();
+
+    /** They come after all other changes. */
+    final List<StagedRun> staged = new ArrayList<>(0);
+
     private int rows;
     private long bytes;
     private long liveBytes;
@@ -202,6 +206,18 @@ public final class Changes {
 
     int rows() {
         return rows;
+    }
+
+    /** Of changes that are all of rows. */
+    List<PackedRow> packedRows() {
+        checkArgument(steps.isEmpty(), "not all changes are of rows");
+        List<PackedRow> all = new ArrayList<>(rows);
+        for (RowBlock chunk : chunks) {
+            for (int at = 0; at < chunk.size(); at = all.getLast().end()) {
+                all.add(PackedRow.at(chunk.bytes(), at));
+            }
+        }
+        return all;
     }
 
     void replayPacked(PackedTarget target) {

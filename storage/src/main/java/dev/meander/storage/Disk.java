@@ -24,6 +24,11 @@ public interface Disk {
     interface RowReader {
         void row(Key key, byte[] name, byte[] value);
 
+        /** Whether it wants no more rows. Asked after each. */
+        default boolean isFull() {
+            return false;
+        }
+
         /** After the last row, on the same thread. */
         default void end() {}
 
@@ -34,6 +39,32 @@ public interface Disk {
 
         /** If it salvages: the keys of a bad block that it has gone past. Called before {@link #end}. */
         default void skipped(Span keys) {}
+    }
+
+    /** Rows that stay as they were, and keep their room on the disk, until it is closed. */
+    interface View {
+        /** As {@link Disk#read}. */
+        <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged);
+
+        /** Reads that have been asked for still end. */
+        void close();
+    }
+
+    /**
+     * New rows for a span, which gather on the disk and count for nothing until a checkpoint commits them. One call at a
+     * time may be in progress. It must end with {@link #commitWith} or {@link #discard}; once the disk is full, with the latter.
+     */
+    interface Stage {
+        /** The changes are rows to put, in order, and after all earlier ones. */
+        void add(Changes rows, Runnable written, Runnable full);
+
+        void finish(Runnable durable, Runnable full);
+
+        /** Once finished: replaces all rows of the span, as the last change that these may make there. */
+        void commitWith(Changes changes);
+
+        /** At any time. */
+        void discard();
     }
 
     /** Called once, before anything else. */
@@ -56,6 +87,11 @@ public interface Disk {
      * If one meets a bad block, {@code damaged} runs in place of {@code done}, after the listener has heard of it.
      */
     <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged);
+
+    /** The span as the checkpoints asked for so far leave it. */
+    View view(Span span);
+
+    Stage stage(Span span);
 
     /**
      * As {@link #read}, for a few blocks' worth of rows that somebody waits for. It sees every checkpoint that is durable

@@ -166,6 +166,16 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public View view(Span span) {
+        return store.view();
+    }
+
+    @Override
+    public Stage stage(Span span) {
+        return store.stage(span);
+    }
+
+    @Override
     public long bytesIn(Span span) {
         return store.latest().bytesIn(span);
     }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * The lives of the runs' files. A run is held by the committed stack, and by each read or merge that uses it; its file
- * is deleted when the last lets go. Only {@link #write} may be called from another thread than the store's.
+ * is deleted when the last lets go. Only {@link #write} and its parts may be called from another thread than the store's.
  */
 final class RunFiles {
     interface Filler {
@@ -32,6 +34,7 @@ final class RunFiles {
     private final Workers workers;
     private final Multiset<Run> holds = HashMultiset.create();
     private final Set<Run> open = ConcurrentHashMap.newKeySet();
+    private final Map<RunWriter, ByteBuffer> writers = new ConcurrentHashMap<>();
     private final Queue<ByteBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
 
     /** The first is being freed. */
@@ -66,14 +69,32 @@ final class RunFiles {
 
     /** The run, if there is one, is durable. May be repeated after a failure. */
     Optional<Run> write(long id, Filler filler) throws IOException {
-        ByteBuffer buffer = Optional.ofNullable(spareBuffers.poll()).orElseGet(RunWriter::newBuffer);
-        try (RunWriter out = new RunWriter(dir, id, buffer)) {
+        RunWriter out = begin(id);
+        try {
             Optional<Run> run = filler.fill(out);
-            run.ifPresent(open::add);
+            run.ifPresent(this::add);
             return run;
         } finally {
-            spareBuffers.add(buffer);
+            end(out);
         }
+    }
+
+    /** The parts of {@link #write}: it must be {@link #end}ed, and its run, if it is finished, {@link #add}ed. */
+    RunWriter begin(long id) throws IOException {
+        ByteBuffer buffer = Optional.ofNullable(spareBuffers.poll()).orElseGet(RunWriter::newBuffer);
+        RunWriter out = new RunWriter(dir, id, buffer);
+        writers.put(out, buffer);
+        return out;
+    }
+
+    void end(RunWriter out) throws IOException {
+        spareBuffers.add(Objects.requireNonNull(writers.remove(out)));
+        out.close();
+    }
+
+    Runs add(Run run) {
+        open.add(run);
+        return new Runs(List.of(run));
     }
 
     Runs hold(Runs runs) {
@@ -95,6 +116,9 @@ final class RunFiles {
     /** No other thread runs by now. */
     void close() throws IOException {
         new Runs(List.copyOf(open)).close();
+        for (RunWriter staged : writers.keySet()) {
+            staged.close();
+        }
     }
 
     private void freeNext() {

@@ -135,6 +135,9 @@ record Runs(List<Run> list) {
         for (PackedRow row = rows.next(); row != null && (salvage || rows.isWhole()); row = rows.next()) {
             if (!row.isDeletion()) {
                 reader.row(row.key(), row.name(), row.value());
+                if (reader.isFull()) {
+                    break;
+                }
             }
         }
         if (salvage || rows.isWhole()) {

@@ -85,12 +85,46 @@ final class Store {
             next = runs.inserting(runs.list().size(), run);
             merging.values().forEach(running -> running.pace.runAdded(run.bytes()));
         }
+        for (StagedRun staged : changes.staged) {
+            next = next.inserting(next.list().size(), staged.run());
+        }
         commit(next, new Commit(manifest.latest().sequence(), checkpoint, false, List.of()), net.records);
+        changes.staged.forEach(StagedRun::discard);
     }
 
     /** One of the callbacks runs on the loop. */
     void read(Span span, Disk.RowReader reader, Runnable done, Runnable damaged) {
-        Runs held = files.hold(runs);
+        read(runs, span, reader, done, damaged);
+    }
+
+    /** On any thread. */
+    Disk.Stage stage(Span span) {
+        return new StagedRun(span, files, space, reporter, workers);
+    }
+
+    /** On any thread. It is of the runs as they are when the store's thread has done all that it has been asked so far. */
+    Disk.View view() {
+        return new Disk.View() {
+            private Runs held = new Runs(List.of());
+
+            {
+                workers.onStoreThread(() -> held = files.hold(runs));
+            }
+
+            @Override
+            public <T extends Disk.RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
+                workers.onStoreThread(() -> Store.this.read(held, span, reader, () -> done.accept(reader), damaged));
+            }
+
+            @Override
+            public void close() {
+                workers.onStoreThread(() -> files.release(held));
+            }
+        };
+    }
+
+    private void read(Runs stack, Span span, Disk.RowReader reader, Runnable done, Runnable damaged) {
+        Runs held = files.hold(stack);
         workers.read(
                 () -> {
                     boolean whole =

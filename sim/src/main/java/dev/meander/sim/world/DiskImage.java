@@ -8,6 +8,7 @@ import dev.meander.storage.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -61,7 +62,12 @@ public final class DiskImage implements Changes.Target {
 
     /** Gives the reader the rows that are left. */
     void salvage(Span span, Disk.RowReader reader) {
-        rows(span).forEach((row, value) -> reader.row(row.key, row.name, value));
+        for (Map.Entry<RowId, byte[]> row : rows(span).entrySet()) {
+            reader.row(row.getKey().key, row.getKey().name, row.getValue());
+            if (reader.isFull()) {
+                break;
+            }
+        }
         badBlocks.spans().stream().filter(span::overlaps).forEach(reader::skipped);
         reader.end();
     }

@@ -149,7 +149,58 @@ public final class SimDisk implements Disk {
 
     @Override
     public <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
-        DiskImage view = view(span);
+        read(copy(span), span, reader, done, damaged);
+    }
+
+    @Override
+    public View view(Span whole) {
+        DiskImage view = copy(whole);
+        return new View() {
+            @Override
+            public <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
+                SimDisk.this.read(view, span, reader, done, damaged);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public Stage stage(Span span) {
+        Changes staged = new Changes();
+        return new Stage() {
+            @Override
+            public void add(Changes rows, Runnable written, Runnable full) {
+                staged.addAll(rows);
+                answer(duration() / 4, written, full);
+            }
+
+            @Override
+            public void finish(Runnable durable, Runnable full) {
+                answer(2 * duration(), durable, full);
+            }
+
+            @Override
+            public void commitWith(Changes changes) {
+                changes.deleteRows(span);
+                changes.addAll(staged);
+            }
+
+            @Override
+            public void discard() {}
+        };
+    }
+
+    private void answer(long afterNanos, Runnable done, Runnable full) {
+        loop.at(world.now() + afterNanos, () -> {
+            if (!failed) {
+                (drive.full > 0 ? full : done).run();
+            }
+        });
+    }
+
+    private <T extends RowReader> void read(DiskImage view, Span span, T reader, Consumer<T> done, Runnable damaged) {
         lastRead = Math.max(lastRead, world.now() + 2 * duration() + drive.readNanos);
         loop.at(lastRead, () -> {
             if (failed) {
@@ -221,7 +272,7 @@ public final class SimDisk implements Disk {
         }
     }
 
-    private DiskImage view(Span span) {
+    private DiskImage copy(Span span) {
         DiskImage view = image.copyRows(span);
         List.copyOf(unwritten).forEach(changes -> changes.replay(view));
         return view;
