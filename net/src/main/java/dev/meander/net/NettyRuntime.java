@@ -13,6 +13,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -108,6 +109,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     /** To be made and read on the loop. */
+    @Override
+    public long processorNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
     @Override
     public DoubleSupplier busyMeter() {
         return new BusyMeter();

@@ -64,4 +64,9 @@ public interface Loop extends Executor {
     default DoubleSupplier busyMeter() {
         return () -> 0;
     }
+
+    /** A clock that runs only while this loop has a processor. One that cannot tell says that it always has. */
+    default long processorNanos() {
+        return nanos();
+    }
 }

@@ -165,6 +165,7 @@ final class Roles {
         if (following == null) {
             dropRole();
             following = new Follower(message.getFrom(), log, ledger, outbox);
+            resetTimer();
         }
         if (loyalTicks != electionTicks) {
             loyalTicks = electionTicks;
@@ -280,8 +281,9 @@ final class Roles {
         return leading != null || loyalTicks > 0;
     }
 
+    /** Followers' ticks are out of step, so their first attempts seldom meet. Later ones are spread wider. */
     private void resetTimer() {
-        timeoutTicks = electionTicks + random.nextInt(electionTicks / 2 + 1);
+        timeoutTicks = electionTicks + random.nextInt(following != null ? 2 : electionTicks / 2 + 1);
         ticksToCampaign = timeoutTicks;
     }
 }

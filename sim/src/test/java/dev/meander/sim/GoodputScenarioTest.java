@@ -75,6 +75,29 @@ class GoodputScenarioTest {
         end();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aSlowedServerAtHalfOfCapacityRefusesNoWriteAndSoonDelaysNone(long seed) {
+        begin(seed, 3);
+        int capacity = capacity();
+        Machine victim = stage.cluster.machines.getLast();
+        Runnable mend = victim.computer.processor.starve(4);
+        offer(capacity / 2, 8);
+        savedMillis.reset();
+        offer(capacity / 2, 3);
+
+        assertThat(errors).isEmpty();
+        assertThat(savedMillis.getValueAtPercentile(99)).isLessThan(250);
+        assertThat(victim.ranges()).noneMatch(local -> local.leading());
+
+        mend.run();
+        offer(capacity / 2, 12);
+        assertThat(errors).isEmpty();
+        assertThat(victim.node().groundReplicas())
+                .allMatch(replica -> replica.mayAnswer(victim.loop().nanos()));
+        end();
+    }
+
     private void begin(long seed, int servers) {
         // Splits and moves would count as elections.
         stage = new Stage(seed, servers, Map.of("range.hot-writes", "10000000", "placement.busy-ms", "1000"));

@@ -47,7 +47,8 @@ class LeaseScenarioTest {
     private final long followerId;
 
     LeaseScenarioTest(long seed) {
-        stage = new Stage(seed, 3, Map.of());
+        // The scripts take several steps within one lease.
+        stage = new Stage(seed, 3, Map.of("lease.ms", "2000"));
         stage.put(bike(0), PLACE);
         stage.world.runFor(stage.world.between(50 * SECONDS, 51 * SECONDS));
         range = stage.cluster.rangeOf(KEY).getId();

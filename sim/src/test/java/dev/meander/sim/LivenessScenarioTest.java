@@ -44,7 +44,7 @@ class LivenessScenarioTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
-    void writesGoOnWithinThreeSecondsOfADeathAndSearchesAllTheWhile(long seed) {
+    void writesGoOnWithinASecondAndAHalfOfADeathAndSearchesAllTheWhile(long seed) {
         Stage stage = new Stage(seed, 3, Map.of());
         stage.put(bike(0), PLACE);
         stage.world.runFor(stage.world.between(20 * SECONDS, 21 * SECONDS));
@@ -67,7 +67,7 @@ class LivenessScenarioTest {
                                     replica -> replica.mayAnswer(machine.loop().nanos())));
             stage.world.runFor(20 * MILLIS);
         }
-        assertThat(savedAfter).hasSize(1);
+        assertThat(savedAfter).hasSize(1).allMatch(nanos -> nanos < 1500 * MILLIS);
         revive.run();
         stage.finish();
     }

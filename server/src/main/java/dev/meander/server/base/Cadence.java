@@ -6,8 +6,8 @@ import dev.meander.server.config.Settings;
 /**
  * The intervals, in ticks, that follow from a server's settings.
  *
- * @param beat the longest silence towards a peer that shares a range; three fit in an election and six in a lease
- * @param turn between the turns of an idle replica; four fit in a lease
+ * @param beat the longest silence towards a peer that shares a range; three fit in an election and four in a lease
+ * @param turn between the turns of an idle replica; two and a half fit in a lease
  */
 public record Cadence(long tickNanos, int election, int beat, int turn) {
     private static final int SERVERS_PER_CONTROL_TICK = 250;
@@ -27,7 +27,7 @@ public record Cadence(long tickNanos, int election, int beat, int turn) {
         return new Cadence(
                 settings.nanos(Setting.TICK_MS),
                 election,
-                Math.clamp(Math.min(election / 3, lease / 6), 1, 3),
-                Math.clamp(lease / 4, 1, 5));
+                Math.clamp(Math.min(election / 3, lease / 4), 1, 3),
+                Math.clamp(lease * 2 / 5, 1, 5));
     }
 }

@@ -28,7 +28,7 @@ public enum Setting {
     LOG_KEEP_BYTES("raft.log-keep-bytes", 16 << 20, 0, 1 << 30, "Log that a range keeps for a replica that lags"),
     LEASE_MS(
             "lease.ms",
-            2000,
+            1350,
             100,
             60_000,
             "The term of a read lease; a cluster keeps the one that it was founded with"),

@@ -13,6 +13,7 @@ package dev.meander.server.home;
  *   <li><b>Draining</b>: late, and late writes are finishing. Each write that finishes earns credit for new ones: more
  *       than one if it was quicker than {@link #TARGET_NANOS}, and less if slower. So a queue that is offered too much
  *       settles at that wait, and never runs dry. Time spent stalled does not count against a write. It is prompt again once it is neither late nor refusing.
+ *       While its server is catching up after a failure it takes every write, unless it was overloaded before that.
  *   <li><b>Stuck</b>: it holds a write that has waited longer than a failure explains. It takes none.
  * </ul>
  */
@@ -22,6 +23,9 @@ final class Admission {
     private static final long TARGET_NANOS = 2 * LATE_NANOS;
     /** A queue this short is slow for some other reason than its length. */
     private static final int SHORT = 32;
+
+    /** A queue that has refused writes in so many ticks is overloaded, whether or not a server fails as well. */
+    private static final int OVERLOADED_TICKS = 8;
 
     private enum State {
         PROMPT,
@@ -42,6 +46,16 @@ final class Admission {
     /** It has run out of credit since the last tick. */
     private boolean refused;
 
+    /** The ticks in which it has refused, since it last went a stall's time without. */
+    private int refusingTicks;
+
+    private boolean catchingUp;
+
+    /** Says whether a server has failed so lately that the writes which it held up may still be in the queues. */
+    void setCatchingUp(boolean catchingUp) {
+        this.catchingUp = catchingUp;
+    }
+
     /** Called every tick. {@code waitedNanos} is the age of the oldest write, or 0 if there is none. */
     void observe(int length, long waitedNanos, long stallNanos) {
         if (waitedNanos <= LATE_NANOS && !refused) {
@@ -50,12 +64,17 @@ final class Admission {
         } else if (waitedNanos > stallNanos) {
             state = State.STUCK;
             credit = 0;
+        } else if (state == State.PROMPT && isOverloaded()) {
+            // Its writes finish in lumps, and the wait for one is no stall.
+            state = State.DRAINING;
+            grace = 0;
         } else if (state == State.PROMPT) {
             state = State.STALLED;
         } else if (state == State.STUCK) {
             state = State.DRAINING;
         }
         refusedNanos = refused ? finishedNanos : refusedNanos;
+        refusingTicks = finishedNanos - refusedNanos > stallNanos ? 0 : refusingTicks + (refused ? 1 : 0);
         refused = false;
         // A queue that begins to drain may double, since the backlog of a failure elsewhere comes as a burst. One that
         // has been refusing lately has met the same overload again.
@@ -79,13 +98,17 @@ final class Admission {
         }
     }
 
+    private boolean isOverloaded() {
+        return refusingTicks >= OVERLOADED_TICKS;
+    }
+
     boolean isLate() {
         return state != State.PROMPT;
     }
 
     /** Whether the queue takes one more write, which is then charged to it. */
     boolean admit() {
-        if (state != State.DRAINING) {
+        if (state != State.DRAINING || (catchingUp && !isOverloaded())) {
             return state != State.STUCK;
         }
         boolean paid = credit >= 1;

@@ -114,6 +114,10 @@ final class GroundCaller {
         route(new Step(key, change, sender, services.loop().nanos()));
     }
 
+    boolean isCatchingUp() {
+        return replicas.strain.isCatchingUp();
+    }
+
     String describeOwner(Key key) {
         ClusterMap.Route route = services.map().route(key);
         return route == null ? "a range" : "range " + route.range().getId();

@@ -166,6 +166,7 @@ final class GroundTarget {
         for (Probe probe : probes) {
             oldest = Math.min(oldest, probe.beganNanos);
         }
+        admission.setCatchingUp(caller.isCatchingUp());
         admission.observe(
                 length,
                 Math.max(0, services.loop().nanos() - oldest),

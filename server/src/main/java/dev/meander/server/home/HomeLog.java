@@ -87,6 +87,7 @@ final class HomeLog {
     }
 
     void tick(long nowNanos) {
+        admission.setCatchingUp(home.replicas.strain.isCatchingUp());
         admission.observe(
                 proposed.stream().mapToInt(Entry::writes).sum(),
                 proposed.isEmpty() ? 0 : nowNanos - proposed.element().beganNanos,
@@ -96,7 +97,7 @@ final class HomeLog {
         }
     }
 
-    private void flushSoon() {
+    void flushSoon() {
         if (!flushDue) {
             flushDue = true;
             home.replicas.batcher.add(this::flush);

@@ -102,7 +102,7 @@ public final class WriteService {
     public void logDone(long home) {
         HomeLeader leader = leaders.get(home);
         if (leader != null) {
-            leader.log.tick(services.loop().nanos());
+            leader.log.flushSoon();
         }
     }
 

@@ -42,6 +42,12 @@ public final class LeaseGrantor {
     /** For how long a replica that was taken off the list stays off it. */
     private static final long READMIT_NANOS = 2_000_000_000L;
 
+    /**
+     * For how long a reader with no grant stays on the list. No write waits for it meanwhile, and one that was only late
+     * can then have its next grant at once.
+     */
+    private static final long PATIENCE_NANOS = 2_100_000_000L;
+
     /** With an epoch it stands, and is renewed whenever the holder's server is heard. */
     private record Issued(
             long index, long askedNanos, @Nullable LocalEpoch epoch) {
@@ -69,6 +75,10 @@ public final class LeaseGrantor {
         boolean barred;
 
         long readmitNanos;
+
+        /** From when the last of its grants that have run out ran. */
+        long lapsedNanos = Long.MIN_VALUE / 2;
+
         float readMicros;
         long reportedNanos;
 
@@ -192,12 +202,29 @@ public final class LeaseGrantor {
         if (recentCommits.size() > LAG_TICKS) {
             recentCommits.remove();
         }
+        return expire(nowNanos);
+    }
+
+    /** When the next holder will have no grant left, unless it is heard before then. */
+    public long nextLapseNanos() {
+        long next = Long.MAX_VALUE;
+        for (Holder holder : holders) {
+            if (!holder.issued.isEmpty()) {
+                next = Math.min(next, holder.issued.getLast().renewedNanos() + termNanos);
+            }
+        }
+        return next;
+    }
+
+    /** As {@link #tick}, but between ticks. */
+    public boolean expire(long nowNanos) {
         long before = complete();
         for (Holder holder : holders) {
             if (!holder.issued.isEmpty() && !isWanted(holder)) {
                 holder.issued.getLast().revoke();
             }
             while (!holder.issued.isEmpty() && holder.issued.element().renewedNanos() + termNanos <= nowNanos) {
+                holder.lapsedNanos = holder.issued.element().renewedNanos();
                 // Its epoch must end with it, or the next echo would renew a lease that is no longer waited for.
                 holder.issued.remove().revoke();
             }
@@ -215,8 +242,10 @@ public final class LeaseGrantor {
             boolean fit = isWanted(holder) && nowNanos - holder.lastAskedNanos() < termNanos;
             // The grants that a leader inherits may be over before their holders have had time to ask it.
             boolean unheard = holder.reportedNanos == 0 && nowNanos - electedNanos < termNanos;
-            boolean reads =
-                    listed ? fit || unheard || !holder.issued.isEmpty() : fit && nowNanos >= holder.readmitNanos;
+            boolean excused = mayRead(holder) && nowNanos - holder.lapsedNanos < PATIENCE_NANOS;
+            boolean reads = listed
+                    ? fit || unheard || excused || !holder.issued.isEmpty()
+                    : fit && nowNanos >= holder.readmitNanos;
             checkState(reads || holder.issued.isEmpty(), "replica %s has a grant, and is no reader", holder.replica);
             holder.barred = !reads;
             changed |= reads != listed;
@@ -238,18 +267,22 @@ public final class LeaseGrantor {
         return sum;
     }
 
-    /** Whether it has a place in the range, and keeps up with the log. */
+    /** Whether it may read, and keeps up with the log. */
     private boolean isWanted(Holder holder) {
+        return mayRead(holder)
+                && (holder.replica == replica.self()
+                        || recentCommits.isEmpty()
+                        || holder.applied >= recentCommits.element());
+    }
+
+    /** Whether it has a place in the range, and its server answers queries. */
+    private boolean mayRead(Holder holder) {
         RangeDescriptor range = replica.descriptor();
         boolean belongs = holder.replica == range.getLeaving()
                 ? !ReplicaMove.isRelieved(range, holder.replica)
                 : holder.replica == range.getJoining()
                         || range.getMembers().getVotersList().contains(holder.replica);
-        return belongs
-                && leader.isEligible(holder.replica)
-                && (holder.replica == replica.self()
-                        || recentCommits.isEmpty()
-                        || holder.applied >= recentCommits.element());
+        return belongs && leader.isEligible(holder.replica);
     }
 
     private Holder holder(long id) {

@@ -82,6 +82,11 @@ public final class Leadership {
     /** The last entry that changes the descriptor. One is proposed only when the one before it has been applied. */
     private long reshapeIndex;
 
+    /** What was committed at the last tick, and at the one before. */
+    private long tickedCommit;
+
+    private long earlierCommit;
+
     private long reviewedGeneration;
     private boolean reviewDue;
 
@@ -193,6 +198,8 @@ public final class Leadership {
                     && voter != replica.descriptor().getLeaving()
                     && (node == 0 || Ids.nodeOf(voter) == node)
                     && raft.isActive(voter)
+                    // Writes stand still while a successor catches up, which a mere order is not worth.
+                    && (node == 0 || raft.match(voter) >= earlierCommit)
                     && !raft.needsSnapshot(voter)
                     && peers.canLead(Ids.nodeOf(voter));
             if (fit && (best == 0 || isBetterSuccessor(voter, best))) {
@@ -284,9 +291,13 @@ public final class Leadership {
     }
 
     void tick(long nowNanos) {
-        if (grantor.tick(nowNanos)) {
-            services.counters().count(LEASES_WAITED_OUT);
+        services.counters().add(LEASES_WAITED_OUT, grantor.tick(nowNanos) ? 1 : 0);
+        long lapseNanos = grantor.nextLapseNanos();
+        if (lapseNanos < nowNanos + services.settings().nanos(Setting.TICK_MS)) {
+            services.loop().schedule(lapseNanos - nowNanos, this::expireGrants);
         }
+        earlierCommit = tickedCommit;
+        tickedCommit = raft.commit();
         freeze.tick();
         retention.tick(replica.state(), nowNanos, grantor.complete());
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
@@ -296,6 +307,16 @@ public final class Leadership {
             handOver(0);
         } else if (isSteady()) {
             split(splitPolicy.choose(nowNanos, grantor.readMicros(nowNanos)));
+        }
+    }
+
+    /** Writes that wait for a dead reader need not wait for the next tick as well. */
+    @SuppressWarnings("ReferenceEquality") // the very same term
+    private void expireGrants() {
+        if (replica.leadership().orElse(null) == this
+                && grantor.expire(services.loop().nanos())) {
+            services.counters().count(LEASES_WAITED_OUT);
+            replica.wake();
         }
     }
 
@@ -399,7 +420,8 @@ public final class Leadership {
         public boolean isEligible(long member) {
             return replica.replicated()
                     && (member == replica.self() || services.settings().get(Setting.FOLLOWER_READS) == 1)
-                    && !peers.isStopping(Ids.nodeOf(member));
+                    && !peers.isStopping(Ids.nodeOf(member))
+                    && !peers.isStraggling(Ids.nodeOf(member));
         }
 
         @Override

@@ -78,6 +78,11 @@ public final class Strain {
         configured = services.settings().placement().onCores(cores);
     }
 
+    /** See {@link Peers#isCatchingUp}. */
+    public boolean isCatchingUp() {
+        return peers.isCatchingUp();
+    }
+
     /** From 0 to 1. */
     public double busy() {
         return busy;

@@ -34,6 +34,11 @@ final class Peer implements Quiescence.Peer {
     boolean stopping;
     boolean diskSlow;
 
+    /** See {@link Starvation}. */
+    long delayNanos;
+
+    boolean straggling;
+
     /** Something that idle replicas rely on has changed. */
     private boolean changed;
 
@@ -82,6 +87,19 @@ final class Peer implements Quiescence.Peer {
         return tick < lateUntilTick ? lateTicks : 0;
     }
 
+    /**
+     * Whether a sign of life must go on this tick. The peer's leases run from the batch that is echoed, so idle servers
+     * take turns, and neither keeps an echo for a whole beat.
+     */
+    boolean isBeatDue(long nowNanos, long tick) {
+        long beatNanos = cadence.beat() * cadence.tickNanos();
+        boolean echoDue = isShared(tick)
+                && heardNanos > sentNanos
+                && nowNanos - heardNanos >= (beatNanos - cadence.tickNanos()) / 2;
+        return echoDue
+                || ((batch != null || isShared(tick)) && nowNanos - sentNanos >= beatNanos - cadence.tickNanos() / 2);
+    }
+
     /** Whether idle replicas may go on skipping ticks. Asking clears the news. */
     boolean takeCalm(long tick) {
         boolean calm = !epochs.takeChanged() && !changed && !isOverdue(tick);
@@ -107,7 +125,9 @@ final class Peer implements Quiescence.Peer {
         heardNanos = nowNanos;
         heardTick = tick;
         epochs.heard(incoming.getEpoch(), echoNanos, nowNanos, tick);
-        changed |= stopping != incoming.getStopping();
+        changed |= stopping != incoming.getStopping() || straggling != incoming.getStraggling();
+        straggling = incoming.getStraggling();
+        delayNanos = 1000 * Integer.toUnsignedLong(incoming.getDelayMicros());
         full = incoming.getDiskFull();
         stopping = incoming.getStopping();
         diskSlow = incoming.getDiskSlow();
@@ -117,7 +137,7 @@ final class Peer implements Quiescence.Peer {
         long late = silentTicks(tick) - cadence.beat() - 1;
         // A silence of several elections was an outage, which says nothing about load.
         if (late > 0 && late < 3L * cadence.election()) {
-            lateTicks = Math.clamp(2 * late, lateTicks(tick), cadence.election() * 3 / 4);
+            lateTicks = Math.clamp(2 * late + cadence.beat(), lateTicks(tick), cadence.election());
             lateUntilTick = tick + LATENESS_MEMORY_TICKS;
         }
     }

@@ -17,9 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gathers what all ranges have to say to each other server into one message, and sends it when it is due. */
 public final class Peers {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final int MAX_BATCH_BYTES = 2 << 20;
     /** The two clocks differ in rate, so an echo that was held for longer would blur the round trip. */
     private static final long MAX_HELD_NANOS = 50_000_000;
@@ -46,13 +49,21 @@ public final class Peers {
     private final Map<Long, Peer> peers = new HashMap<>();
     private final List<Peer> waiting = new ArrayList<>();
     private final Median roundTrip = new Median();
+    private final Starvation starvation;
     private boolean stopping;
+
+    /** When a peer was last found dead, or some server began to straggle. */
+    private long failedNanos = Peer.NEVER;
+
+    private boolean catchingUp;
+
     private long ticks;
 
     public Peers(Services services, Cadence cadence, Host host) {
         this.services = services;
         this.cadence = cadence;
         this.host = host;
+        this.starvation = new Starvation(services.loop(), cadence.tickNanos());
     }
 
     /** The server's ticks so far. Silence is counted in these. */
@@ -79,7 +90,9 @@ public final class Peers {
         if (echoNanos != 0 && batch.getHeldNanos() < MAX_HELD_NANOS) {
             roundTrip.add(nowNanos - echoNanos - batch.getHeldNanos());
         }
-        get(batch.getFrom()).heard(batch, echoNanos, nowNanos, ticks);
+        Peer peer = get(batch.getFrom());
+        failedNanos = batch.getStraggling() && !peer.straggling ? nowNanos : failedNanos;
+        peer.heard(batch, echoNanos, nowNanos, ticks);
     }
 
     /** The node may be this one. */
@@ -144,13 +157,24 @@ public final class Peers {
         return node == services.node() ? stopping : peer != null && peer.stopping;
     }
 
+    /** Whether that peer says that its machine is keeping it from running. */
+    public boolean isStraggling(long node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.straggling;
+    }
+
+    /** Whether a server has failed so lately that the writes which it held up may still be in the queues. */
+    public boolean isCatchingUp() {
+        return catchingUp;
+    }
+
     public void beginStopping() {
         stopping = true;
     }
 
     /** Whether this server should give up the ranges that it leads. */
     public boolean shouldHandOver() {
-        return stopping || !host.hasRoom() || host.isDiskStuck();
+        return stopping || !host.hasRoom() || host.isDiskStuck() || starvation.isStraggling();
     }
 
     /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
@@ -161,6 +185,7 @@ public final class Peers {
                 || (peer != null
                         && !peer.full
                         && !peer.stopping
+                        && !peer.straggling
                         && !(peer.diskSlow && host.isDiskStuck())
                         && tick - peer.heardTick < cadence.election() + peer.lateTicks(tick));
     }
@@ -189,20 +214,36 @@ public final class Peers {
     public boolean tick(long nowNanos) {
         long tick = ticks;
         long tickNanos = cadence.tickNanos();
-        long beatNanos = cadence.beat() * tickNanos - tickNanos / 2;
+        watchStarvation(nowNanos);
         boolean calm = !shouldHandOver();
         for (Peer peer : peers.values()) {
-            if (peer.dueOnTick
-                    || ((peer.batch != null || peer.isShared(tick)) && nowNanos - peer.sentNanos >= beatNanos)) {
+            if (peer.dueOnTick || peer.isBeatDue(nowNanos, tick)) {
                 batch(peer, Urgency.ROUND);
             }
             calm &= peer.takeCalm(tick);
+            failedNanos = peer.silentTicks(tick) == cadence.election() ? nowNanos : failedNanos;
             if (peer.silentTicks(tick) * tickNanos > 2 * RECONNECT_NANOS
                     && nowNanos - peer.reconnectedNanos > RECONNECT_NANOS) {
                 reconnect(peer, nowNanos);
             }
         }
+        catchingUp = nowNanos - failedNanos < 2 * services.map().failover().stallNanos();
         return calm;
+    }
+
+    private void watchStarvation(long nowNanos) {
+        boolean was = starvation.isStraggling();
+        starvation.tick(
+                nowNanos,
+                peers.values().stream()
+                        .filter(peer -> peer.node != services.node() && canLead(peer.node))
+                        .mapToLong(peer -> peer.delayNanos));
+        if (starvation.isStraggling() && !was) {
+            failedNanos = nowNanos;
+            LOG.warn("this server is being kept from running: it gives up its leads and leases until that ends");
+        } else if (was && !starvation.isStraggling()) {
+            LOG.info("this server runs no worse than its peers again");
+        }
     }
 
     /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */
@@ -226,7 +267,9 @@ public final class Peers {
             batch.setFrom(services.node())
                     .setTo(peer.node)
                     .setDiskFull(!host.hasRoom())
-                    .setStopping(stopping);
+                    .setStopping(stopping)
+                    .setDelayMicros((int) (starvation.delayNanos() / 1000))
+                    .setStraggling(starvation.isStraggling());
             peer.sign(batch, services.loop().nanos());
             host.sign(batch);
             services.counters().count(PEER_BATCHES);

@@ -52,6 +52,19 @@ class AdmissionTest {
     }
 
     @Test
+    void aFailureExcusesAQueueThatFallsBehindButNotOneThatWasOverloadedAlready() {
+        admission.setCatchingUp(true);
+        run(2500, 6, 2);
+        assertThat(refused).isZero();
+
+        admission.setCatchingUp(false);
+        run(5000, 30, CAPACITY);
+        admission.setCatchingUp(true);
+        run(5000, 30, CAPACITY);
+        assertThat(longestNanos).isLessThan(1000 * MS);
+    }
+
+    @Test
     void aBurstIsTakenWhole() {
         run(1, 20_000, CAPACITY);
         assertThat(refused).isZero();

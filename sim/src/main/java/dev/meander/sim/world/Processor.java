@@ -10,6 +10,7 @@ public final class Processor {
     private long byteNanos;
     private long loggedByteNanos;
     private double slowness;
+    private int starvation = 1;
     private long freeAt;
     private long spentNanos;
 
@@ -33,8 +34,19 @@ public final class Processor {
         loggedByteNanos = byteNanos;
     }
 
+    /** Others take the core, so that work takes so many times its price. Returns what ends that. */
+    public Runnable starve(int times) {
+        starvation = times;
+        return () -> starvation = 1;
+    }
+
     public long spentNanos() {
         return spentNanos;
+    }
+
+    /** The part of {@link #spentNanos} that is behind it. */
+    long doneNanos() {
+        return spentNanos - backlogNanos() / starvation;
     }
 
     /** How long the work that it has been charged for still takes. */
@@ -55,7 +67,7 @@ public final class Processor {
     }
 
     private void spend(long nanos) {
-        freeAt = world.now() + backlogNanos() + nanos;
+        freeAt = world.now() + backlogNanos() + starvation * nanos;
         spentNanos += nanos;
     }
 }

@@ -72,6 +72,11 @@ public final class SimLoop implements Loop {
     }
 
     @Override
+    public long processorNanos() {
+        return computer.processor.doneNanos();
+    }
+
+    @Override
     public DoubleSupplier busyMeter() {
         long[] last = {world.now(), computer.processor.spentNanos()};
         return () -> {

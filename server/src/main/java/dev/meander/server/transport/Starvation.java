@@ -1,0 +1,68 @@
+package dev.meander.server.transport;
+
+import dev.meander.protocol.Loop;
+import java.util.stream.LongStream;
+
+/**
+ * Says whether this server is a <em>straggler</em>: its machine keeps it from running, far more than its peers' do. A
+ * straggler leads nothing and holds no lease, so no write waits for it.
+ *
+ * <p>The measure is its <em>delay</em>: for how long in one pass the loop had work and no processor. So a server that is
+ * merely overloaded is no straggler, and nor is any of several that are all starved alike. Nothing's safety rests on it.
+ */
+final class Starvation {
+    private static final long LEAST_DELAY_NANOS = 10_000_000;
+    private static final int TIMES_THE_PEERS = 5;
+
+    /** One pause, however long, makes no straggler. */
+    private static final long MAX_SAMPLE_NANOS = 60_000_000;
+
+    private static final double WEIGHT = 0.15;
+    private static final long PUNCTUAL_NANOS = 3_000_000;
+
+    private final Loop loop;
+    private final long tickNanos;
+    private long lastNanos;
+    private double delayNanos;
+    private boolean straggling;
+
+    Starvation(Loop loop, long tickNanos) {
+        this.loop = loop;
+        this.tickNanos = tickNanos;
+        this.lastNanos = loop.nanos();
+    }
+
+    /** {@code peerDelays} are those of the peers that could lead in its place. */
+    void tick(long nowNanos, LongStream peerDelays) {
+        if (nowNanos - lastNanos - tickNanos < PUNCTUAL_NANOS) {
+            add(0);
+        } else {
+            // A loop does not sleep while it has a task.
+            long missedNanos = missedNanos();
+            loop.executeLast(() -> add(missedNanos() - missedNanos));
+        }
+        lastNanos = nowNanos;
+
+        // It stays a straggler until it is well under both limits.
+        double delay = straggling ? 3 * delayNanos : delayNanos;
+        long[] others = delay > LEAST_DELAY_NANOS ? peerDelays.sorted().toArray() : new long[0];
+        // It takes two others to make a majority without this one.
+        straggling = others.length >= 2 && delay > TIMES_THE_PEERS * others[others.length / 2];
+    }
+
+    private long missedNanos() {
+        return loop.nanos() - loop.processorNanos();
+    }
+
+    private void add(long sampleNanos) {
+        delayNanos += (Math.clamp(sampleNanos, 0, MAX_SAMPLE_NANOS) - delayNanos) * WEIGHT;
+    }
+
+    long delayNanos() {
+        return (long) delayNanos;
+    }
+
+    boolean isStraggling() {
+        return straggling;
+    }
+}
