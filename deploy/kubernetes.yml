@@ -20,8 +20,9 @@ spec:
   replicas: 3
   # The founder waits to hear from the others, so they must start together.
   podManagementPolicy: Parallel
-  # Ready does not mean caught up. Delete one pod at a time, and wait for `meander status --wait` in between.
-  updateStrategy: {type: OnDelete}
+  # A server is ready once it has caught up, so a new image or new options roll by themselves, a pod at a time.
+  updateStrategy: {type: RollingUpdate}
+  minReadySeconds: 5
   selector: {matchLabels: {app: meander-server}}
   template:
     metadata: {labels: {app: meander-server}}

@@ -59,7 +59,9 @@ final class StatusCommand extends ClientCommand {
     }
 
     private static boolean isHealthy(ClusterStatus status) {
-        return status.getServing() && status.getProblemsCount() == 0;
+        return status.getServing()
+                && status.getProblemsCount() == 0
+                && status.getNodesList().stream().noneMatch(ClusterStatus.Node::getCatchingUp);
     }
 
     private static long items(ClusterStatus status) {

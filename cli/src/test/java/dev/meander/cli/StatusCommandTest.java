@@ -26,6 +26,15 @@ class StatusCommandTest {
     }
 
     @Test
+    void aWaitGoesOnWhileAServerCatchesUp() throws InterruptedException {
+        ClusterStatus behind = healthy.toBuilder()
+                .addNodes(ClusterStatus.Node.newBuilder().setCatchingUp(true))
+                .build();
+        Iterator<ClusterStatus> answers = List.of(behind, healthy).iterator();
+        assertThat(StatusCommand.firstHealthy(answers::next, 600)).isEqualTo(healthy);
+    }
+
+    @Test
     void withoutAWaitTheFirstAnswerCounts() throws InterruptedException {
         Iterator<ClusterStatus> answers = List.of(electing, healthy).iterator();
         assertThat(StatusCommand.firstHealthy(answers::next, 0)).isEqualTo(electing);

@@ -120,7 +120,10 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                 .whyIsolated()
                 .or(() -> running.host().confirmed()
                         ? Optional.empty()
-                        : Optional.of("other servers have yet to confirm that this disk is current"));
+                        : Optional.of("other servers have yet to confirm that this disk is current"))
+                .or(() -> running.host().hasCaughtUp()
+                        ? Optional.empty()
+                        : Optional.of("its ranges have yet to catch up, or have no leader"));
     }
 
     /** Runs the question on the loop. Empty if there is no node yet, or it does not answer soon. */

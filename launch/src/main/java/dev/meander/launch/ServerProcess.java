@@ -169,7 +169,9 @@ public final class ServerProcess extends Daemon {
         if (node.await(
                         running -> running.host().confirmed(),
                         "Other servers have yet to confirm that this disk is current; see `meander status`")
-                && node.await(running -> node.whyNotReady(running).isEmpty(), "Waiting to reach another server")) {
+                && node.await(
+                        running -> node.whyNotReady(running).isEmpty(),
+                        "Waiting to reach other servers, and to catch up with them")) {
             log.info("Ready, {} ms after its start", uptime());
         }
     }

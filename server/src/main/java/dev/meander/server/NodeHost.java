@@ -37,6 +37,7 @@ final class NodeHost implements Host {
     private final WriteService writes;
     private final Relay relay;
     private final Node.Owner owner;
+    private final CatchUp catchUp;
 
     NodeHost(
             NodeConfig config,
@@ -51,6 +52,7 @@ final class NodeHost implements Host {
         this.writes = writes;
         this.relay = relay;
         this.owner = owner;
+        this.catchUp = new CatchUp(services, replicas);
     }
 
     @Override
@@ -141,6 +143,11 @@ final class NodeHost implements Host {
         DiskState.Builder state = replicas.rollback.state().toBuilder();
         replicas.all().stream().filter(Replica::isQuarantined).forEach(replica -> state.addQuarantined(replica.id()));
         return state.build();
+    }
+
+    @Override
+    public boolean hasCaughtUp() {
+        return catchUp.isDone();
     }
 
     @Override

@@ -76,6 +76,31 @@ class UpgradeScenarioTest {
         new Aftermath(cluster, new RoutingCheck(cluster)).check(workload.towns());
     }
 
+    /** The copies are slow, so that a server which only runs again is far from able to stand in for the next. */
+    @Test
+    void theNextServerCanStopOnceTheLastHasCaughtUp() {
+        form(1, 3, 3, Map.of("range.max-items", "40", "raft.log-keep-bytes", "1", "snapshot.chunk-bytes", "64"));
+        Machine first = cluster.machines.getFirst();
+        Machine next = cluster.machines.getLast();
+        first.stop(false);
+        for (int i = 0; i < 200; i++) {
+            write();
+        }
+        world.runFor(10 * SECONDS);
+        cluster.network.lag(first.computer, 40 * MILLIS);
+        first.start();
+        while (status().getProblemsCount() > 0) {
+            world.runFor(100 * MILLIS);
+        }
+        assertThat(notices()).containsExactly("Servers that are catching up after a start: n1.");
+        cluster.await("it to catch up", 120, first.host()::hasCaughtUp);
+        cluster.network.lag(first.computer, -40 * MILLIS);
+
+        next.loop().execute(() -> next.node().handOver(() -> next.stop(false)));
+        assertWritesFlowFor(8 * SECONDS);
+        assertThat(next.up()).isFalse();
+    }
+
     @Test
     void theSwitchWaitsForEveryServer() {
         form(1, 4, 3, Map.of());

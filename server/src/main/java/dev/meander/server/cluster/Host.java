@@ -64,6 +64,9 @@ public interface Host {
 
     DiskState diskState();
 
+    /** False until its replicas have made up what they missed before its start. */
+    boolean hasCaughtUp();
+
     boolean hasRoom();
 
     /** The work that fills this node, as a share of what fills a fast one. */

@@ -17,8 +17,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 
 /**
- * What is odd about how a cluster is set up. Unlike {@link Problems}, these do not hold up a rolling restart, in the
- * middle of which most of them are to be expected.
+ * What an operator should know of a cluster, though it is not among its {@link Problems}. Most of these are to be expected
+ * in the middle of a rolling restart.
  */
 final class Notices {
     private final List<Roster.Heard> reported;
@@ -30,6 +30,7 @@ final class Notices {
 
     static List<Problem> of(List<Roster.Heard> servers, int clusterVersion) {
         Notices found = new Notices(servers);
+        found.addCatchingUp();
         found.addIfDiffering("Servers run different releases", Setup::getRelease, "Finish the upgrade, or go back.");
         if (!servers.isEmpty()
                 && servers.stream().allMatch(server -> server.setup().getNewest() > clusterVersion)) {
@@ -40,6 +41,19 @@ final class Notices {
         found.addSettings();
         found.addSingleZone(servers);
         return found.notices;
+    }
+
+    private void addCatchingUp() {
+        List<String> names = reported.stream()
+                .filter(Roster.Heard::catchingUp)
+                .map(server -> server.server().getName())
+                .sorted()
+                .toList();
+        if (!names.isEmpty()) {
+            notices.add(Problems.problem(
+                    "Servers that are catching up after a start: " + Problems.some(names) + ".",
+                    "Stop no other server until they have. `meander status --wait` waits for that."));
+        }
     }
 
     private void addSettings() {

@@ -88,7 +88,7 @@ final class Reporter {
         }
         if (send) {
             waiting = true;
-            host.addBrokenLinks(report.setSetup(host.setup()));
+            host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }

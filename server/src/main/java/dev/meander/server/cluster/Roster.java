@@ -28,7 +28,7 @@ final class Roster {
     private record Proposal(Server server, long nanos) {}
 
     /** A server's last report to this leader. Before the first, the setup is empty. */
-    record Heard(Server server, Setup setup, long nanos) {
+    record Heard(Server server, Setup setup, boolean catchingUp, long nanos) {
         boolean hasReported() {
             return setup.getNewest() != 0;
         }
@@ -39,6 +39,7 @@ final class Roster {
         long heardNanos;
         boolean heard;
         boolean full;
+        boolean catchingUp;
         /** Of its last report from a confirmed disk. One that waits for long is replaced like one that is down. */
         long servedNanos;
         /** Of the last change to its record or to the verdict on its disk, or of its return. */
@@ -195,7 +196,11 @@ final class Roster {
     List<Heard> lastHeard() {
         return inOrder.stream()
                 .filter(member -> holdsItsName(member.server))
-                .map(member -> new Heard(member.server, member.setup, member.heard ? member.heardNanos : 0))
+                .map(member -> new Heard(
+                        member.server,
+                        member.setup,
+                        member.catchingUp && isUp(member, host.loop().nanos()),
+                        member.heard ? member.heardNanos : 0))
                 .toList();
     }
 
@@ -295,6 +300,7 @@ final class Roster {
         member.relayedTo = report.getRelayedToList();
         member.hardware = report.getHardware();
         member.setup = report.getSetup();
+        member.catchingUp = report.getCatchingUp();
         member.full = report.getFull();
         member.disk = report.getDisk();
         if (isConfirmed(member)) {

@@ -56,13 +56,16 @@ final class StatusReport {
     }
 
     void addSetups(List<Roster.Heard> heard, int clusterVersion) {
-        heard.forEach(server -> describe(server.server().getId(), server.setup()));
+        heard.forEach(server -> describe(server.server().getId(), server.setup(), server.catchingUp()));
         status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion));
     }
 
-    private void describe(long node, Setup setup) {
+    private void describe(long node, Setup setup, boolean catchingUp) {
         nodes.computeIfPresent(
-                node, (_, line) -> line.setVersion(setup.getRelease()).setNewestClusterVersion(setup.getNewest()));
+                node,
+                (_, line) -> line.setVersion(setup.getRelease())
+                        .setNewestClusterVersion(setup.getNewest())
+                        .setCatchingUp(catchingUp));
     }
 
     /** Once every range has been added, and inspected for problems. */
@@ -106,7 +109,7 @@ final class StatusReport {
         StatusReport report = new StatusReport(host.config().settings().placement(), servers);
         ranges.forEach(report::add);
         report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
-        report.describe(host.self().getId(), host.setup());
+        report.describe(host.self().getId(), host.setup(), !host.hasCaughtUp());
         report.status.setClusterVersion(host.version().current());
         List<ClusterStatus.Problem> own = new Problems(
                         report.policy, servers, List.of(), Map.of(host.self().getId(), host.diskState()))
