@@ -69,6 +69,11 @@ public final class Aftermath {
             served(client, result.excused() ? null : result.error());
         }
         checkDisks(cluster);
+        cluster.await(
+                "every server to count as caught up",
+                PATIENCE_SECONDS,
+                () -> cluster.running().stream()
+                        .allMatch(machine -> machine.host().hasCaughtUp()));
 
         SimClient client = cluster.addClient(options -> options);
         Set<Item> found = items(client, Question.search(new Area.Circle(new Point(0, 0), 21_000_000)));
