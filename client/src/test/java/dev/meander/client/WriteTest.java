@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Failure.Code;
 import dev.meander.wire.FetchReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
 import dev.meander.wire.WireItem;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +101,19 @@ class WriteTest {
         assertThat(error).hasMessage("scripted UNAVAILABLE");
         assertThat(cluster.received(WRITE)).hasSize(3);
         assertThat(cluster.loop.nanos() - start).isLessThan(200 * MS);
+    }
+
+    @Test
+    void aServerThatMissedASplitDoesNotGetTheLastWordWhileTheNewHomeElects() {
+        RangeHint.Builder parent = cluster.truth.route(Key.FIRST_HOME).hint().toBuilder();
+        parent.getRangeBuilder().setId(7).setGeneration(0);
+        Failure stale = Wire.failure(Code.UNAVAILABLE, "range 7 has no majority").toBuilder()
+                .addHints(parent)
+                .build();
+        leader.once(WRITE, (request, serve) -> Message.newBuilder().setFailure(stale));
+        IntStream.rangeClosed(2, 3).forEach(id -> cluster.server(id).refuse(WRITE, Code.MISROUTED, 1));
+
+        assertThat(save(put("x", "1")).saved()).isTrue();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,9 @@ public final class LeaderSearch {
     private final List<Peer> tried = new ArrayList<>(0);
     private long term;
     private boolean leaderDown;
+
+    /** The home that a server last called unavailable, or 0 if its refusal named none. */
+    private long unavailableRange;
 
     public LeaderSearch(Peers peers) {
         this.peers = peers;
@@ -56,6 +60,17 @@ public final class LeaderSearch {
     /** Whether the leader was passed over, to which a detour may yet be found. */
     public boolean missedLeader() {
         return leaderDown;
+    }
+
+    public void calledUnavailable(Failure failure) {
+        unavailableRange = failure.getHintsCount() == 0
+                ? 0
+                : failure.getHints(0).getRange().getId();
+    }
+
+    /** Whether that refusal was about a range which no longer has the write's key. */
+    public boolean wasMisled(Route route) {
+        return unavailableRange != 0 && unavailableRange != route.range().getId();
     }
 
     public void restart() {

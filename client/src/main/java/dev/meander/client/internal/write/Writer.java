@@ -167,7 +167,10 @@ public final class Writer implements Lanes.Owner {
         Peer peer = tour.next(route, now);
         if (peer == null) {
             pending.tour = null;
-            if (tour.missedLeader() && !pending.toured) {
+            if (tour.wasMisled(route)) {
+                // That server had missed a split. The new home may only be choosing its first leader.
+                resend(pending);
+            } else if (tour.missedLeader() && !pending.toured) {
                 pending.toured = true;
                 resend(pending);
             } else {
@@ -244,6 +247,7 @@ public final class Writer implements Lanes.Owner {
                     pending.tour = new LeaderSearch(cluster.peers);
                     pending.refusedBy = peer;
                 }
+                pending.tour.calledUnavailable(failure);
                 misrouted(pending, peer, failure);
             }
             case STALE_STAMP -> {
