@@ -13,6 +13,7 @@ import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.HashPage;
 import dev.meander.client.internal.rows.SeenNames;
+import dev.meander.geo.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,24 @@ class StreamTest {
         cluster.loop.runFor(31_000 * MS);
 
         assertThatThrownBy(() -> drain(pages, Answer::size)).hasMessageContaining("retention");
+    }
+
+    @Test
+    void slowRepliesEarlyInAStreamDoNotUseUpTheRetention() {
+        cluster.retentionMs = 4000;
+        cluster.place(Span.GROUND, 1, 2, 3);
+        AsyncClient patient =
+                cluster.client(options -> options.withPageBytes(1000).withHedging(false));
+        Pages<Answer> pages = patient.stream(ALL);
+        int items = cluster.loop.await(pages.next()).orElseThrow().size();
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).replyDelayNanos = 600 * MS);
+        for (long end = cluster.loop.nanos() + 1500 * MS; cluster.loop.nanos() < end; ) {
+            items += cluster.loop.await(pages.next()).orElseThrow().size();
+        }
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).replyDelayNanos = 0);
+        cluster.loop.runFor(1200 * MS);
+
+        assertThat(items + drain(pages, Answer::size)).isEqualTo(ITEMS);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static dev.meander.protocol.Clocks.DRIFT;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Stopwatch;
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.Message;
 import java.util.function.LongConsumer;
@@ -89,7 +90,10 @@ final class NoteWindow {
         long doubt = stopwatch().isWitness(peer) ? (long) (peer.clockAgeNanos(now) * (DRIFT - 1)) : slackNanos;
         // A guess must not use up a short retention. If it is too low, the reply shows by how much.
         doubtNanos = Math.max(doubtNanos, Math.min(doubt, retentionMs * 1_000_000 / DOUBTS_PER_RETENTION));
-        return (long) ((now - beganNanos + slackNanos + doubtNanos) * DRIFT) / 1000;
+        long passed = now - beganNanos + doubtNanos;
+        // Nor must the allowance for one slow reply: the next may well be quick.
+        long spare = (long) (retentionMs * 1e6 * Clocks.USABLE_RETENTION / DRIFT - passed) / 2;
+        return (long) ((passed + Math.min(slackNanos, Math.max(MIN_SLACK_NANOS, spare))) * DRIFT) / 1000;
     }
 
     /**
