@@ -70,7 +70,8 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
             for (RangeDescriptor range : copy.getPartsList()) {
                 SpanSet damaged = new SpanSet(Lists.transform(copy.getDamagedList(), Wire::span));
                 // A home with rows missing would deny items that exist, and can be rebuilt from the ground instead.
-                if (RangeKind.of(range) != RangeKind.HOME || !damaged.overlaps(Wire.span(range))) {
+                // Its parts are all made from those rows, so damage anywhere in the copy rules each one out.
+                if (RangeKind.of(range) != RangeKind.HOME || !damaged.overlaps(Wire.span(copy.getRange()))) {
                     parts.add(new Part(copy, range, Wire.span(range), damaged));
                 }
                 newest.learn(RangeHint.newBuilder().setRange(range).build());

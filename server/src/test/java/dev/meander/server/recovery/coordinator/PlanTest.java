@@ -48,6 +48,18 @@ class PlanTest {
     }
 
     @Test
+    void noPartOfADamagedHomeIsUsed() {
+        Key middle = new Key(Key.FIRST_HOME.cell() + 1000, 0);
+        Span upper = new Span(middle, Key.CONTROL);
+        RangeDescriptor lower = range(1, new Span(Key.FIRST_HOME, middle), 6);
+        Copy damaged = copy(1, range(1, Span.HOMES, 5), 2, 50, lower, range(2, upper, 6)).toBuilder()
+                .addDamaged(Wire.of(upper))
+                .build();
+        assertThat(plan(Span.HOMES, damaged).revivals())
+                .allMatch(revival -> revival.copies().isEmpty());
+    }
+
+    @Test
     void aRangeThatIsFrozenIntoALostOneIsLostToo() {
         RangeDescriptor right = range(2, RIGHT, 6);
         Copy.Builder leader = copy(2, right, 2, 3).toBuilder().setLeading(true);
