@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.backup.Backup;
 import dev.meander.transfer.backup.Contents;
@@ -29,7 +30,7 @@ final class BackupCommands {
         @Option(
                 names = "--threads",
                 paramLabel = "N",
-                description = "Parts in progress at once. Default: 2 for a backup, and up to 8 for a restore.")
+                description = "Threads that read or write parts. Default: 2 for a backup, and up to 8 for a restore.")
         int threads;
 
         final Tally tally = new Tally();
@@ -50,7 +51,8 @@ final class BackupCommands {
         }
 
         final MeanderClient connect() {
-            return cluster.connect(cluster.clientOptions().withThreads(1));
+            ClientOptions options = cluster.clientOptions();
+            return cluster.connect(options.withThreads(1).withMaxAnswerBytes(options.maxAnswerBytes() / threads));
         }
 
         final Progress progress() {

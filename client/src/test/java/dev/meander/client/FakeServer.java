@@ -15,6 +15,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RangeHint;
+import dev.meander.wire.ScanRequest;
 import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
@@ -96,6 +97,7 @@ final class FakeServer {
             case MAP -> reply.setMapReply(cluster.published.changesSince(request.getMap()));
             case QUERY -> query(request.getQuery());
             case LOCATE -> locate(request.getLocate());
+            case SCAN -> scan(request.getScan());
             case FETCH -> {
                 FetchReply.Builder fetched = FetchReply.newBuilder();
                 request.getFetch().getPlacesList().stream()
@@ -140,6 +142,14 @@ final class FakeServer {
                         .setLinkIsBusy(linkIsBusy));
     }
 
+    private Message.Builder scan(ScanRequest request) {
+        Span span = Wire.span(request.getSpan());
+        Route route = cluster.truth.route(span.start());
+        return holds(route) && leased
+                ? Message.newBuilder().setScanReply(cluster.store.scan(request, span.intersect(route.span()), 100))
+                : Message.newBuilder().setFailure(misrouted(route));
+    }
+
     private Fetched fetch(Place place) {
         Key key = ItemName.of(place.getName()).groundKey(place.getCell());
         Route route = cluster.truth.route(key);
@@ -163,7 +173,11 @@ final class FakeServer {
             return Message.newBuilder().setFailure(misrouted(home));
         }
         Key to = one ? new Key(from.cell() + 1, 0) : home.span().end();
-        return Message.newBuilder().setLocateReply(cluster.store.locate(new Span(from, to), 100));
+        return Message.newBuilder()
+                .setLocateReply(
+                        request.getCountItems()
+                                ? cluster.store.count(new Span(from, to))
+                                : cluster.store.locate(new Span(from, to), request.getSince(), 100));
     }
 
     private boolean holds(Route route) {

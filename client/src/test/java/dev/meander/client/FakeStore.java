@@ -17,19 +17,24 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Packer;
 import dev.meander.protocol.Packs;
+import dev.meander.protocol.RowPage;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LayerRows;
+import dev.meander.wire.LayerTotal;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.Note;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.ScanReply;
+import dev.meander.wire.ScanRequest;
 import dev.meander.wire.WireBox;
 import dev.meander.wire.WireItem;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -138,13 +143,46 @@ final class FakeStore {
         return fetched.build();
     }
 
-    LocateReply locate(Span span, int limit) {
+    ScanReply scan(ScanRequest request, Span span, int limit) {
+        RowPage page = new RowPage(request.getPageBytes());
+        Key next = ground.subMap(span.start(), span.end()).keySet().stream()
+                .skip(limit)
+                .findFirst()
+                .orElse(span.end());
+        ground.subMap(span.start(), next).values().forEach(item -> {
+            ItemName name = ItemName.of(item.getName());
+            if (Wire.span(request.getHomes()).contains(name.homeKey())) {
+                page.add(name.bytes(), Chunk.stored(name, item, true, true));
+            }
+        });
+        return ScanReply.newBuilder()
+                .setRows(page.toWire())
+                .setNext(Wire.of(next))
+                .build();
+    }
+
+    LocateReply count(Span span) {
+        Collection<Key> keys = homes.subMap(span.start(), span.end()).values();
+        LocateReply.Builder reply = LocateReply.newBuilder()
+                .setNext(Wire.of(span.end()))
+                .setItems(keys.size())
+                .setSettled(version);
+        keys.forEach(key -> reply.addLayers(LayerTotal.newBuilder()
+                .setLayer(ItemName.of(ground.get(key).getName()).layer())
+                .setCount(1)));
+        return reply.build();
+    }
+
+    LocateReply locate(Span span, long since, int limit) {
         LocateReply.Builder reply = LocateReply.newBuilder().setNext(Wire.of(span.end()));
         for (Map.Entry<Key, Key> home : homes.subMap(span.start(), span.end()).entrySet()) {
             if (reply.getPlacesCount() == limit) {
                 return reply.setNext(Wire.of(home.getKey())).build();
             }
             WireItem item = ground.get(home.getValue());
+            if (item.getVersion() <= since) {
+                continue;
+            }
             reply.addPlaces(Place.newBuilder()
                     .setName(item.getName())
                     .setCell(home.getValue().cell())

@@ -26,6 +26,7 @@ import dev.meander.server.home.LocateService;
 import dev.meander.server.home.WriteService;
 import dev.meander.server.query.Queries;
 import dev.meander.server.query.QueryService;
+import dev.meander.server.query.ScanService;
 import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
@@ -71,6 +72,7 @@ public final class Node {
     /** Serves the reads that come to the loop itself. */
     private final QueryService reads;
 
+    private final ScanService scans;
     private final StepService steps;
     private final WriteService writes;
     private final LocateService locator;
@@ -107,6 +109,7 @@ public final class Node {
                 new Replicas(shared, disk, saved, (span, meta) -> newState(shared, span, meta), stopping::refuse);
         this.queries = new Queries(shared, replicas);
         this.reads = queries.serviceOn(loop, replicas.strain::busy);
+        this.scans = new ScanService(shared, replicas);
         this.steps = new StepService(shared, replicas);
         this.writes = new WriteService(shared, replicas, steps);
         this.locator = new LocateService(replicas, reads.queue(), shared.wallClock());
@@ -198,7 +201,10 @@ public final class Node {
         QueryService service = queries.serviceOn(thread, () -> 0);
         return (link, message) -> {
             Caller reply = reception.admit(link, message);
-            if (reply != null) {
+            if (reply != null && message.hasScan()) {
+                loop.execute(() -> scans.handle(
+                        message.getScan(), reply.arrival(), page -> thread.execute(() -> reply.accept(page))));
+            } else if (reply != null) {
                 service.handle(message, reply);
             }
         };
@@ -221,6 +227,7 @@ public final class Node {
 
     private void dispatch(Message message, Caller reply) {
         switch (message.getBodyCase()) {
+            case SCAN -> scans.handle(message.getScan(), reply.arrival(), reply);
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);

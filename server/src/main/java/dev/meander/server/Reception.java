@@ -65,7 +65,7 @@ final class Reception {
         if (request.hasRecovery() && link.version() < services.version().current()) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
-        String reason = request.hasQuery() || request.hasFetch() ? whyNoReads : null;
+        String reason = request.hasQuery() || request.hasFetch() || request.hasScan() ? whyNoReads : null;
         if (reason != null) {
             return Wire.failed(Failure.Code.MISROUTED, reason);
         }

@@ -108,10 +108,10 @@ final class HomePage {
         }
     }
 
-    /** Gives the name and place, without receipts, of each item from this key on. */
-    void list(long from, BiConsumer<byte[], HomeRow> action) {
+    /** Gives the name and place, without receipts, of each item from this key on that is newer than the version. */
+    void list(long from, long since, BiConsumer<byte[], HomeRow> action) {
         for (int at = 0; at < rows.end(); at = rows.next(at)) {
-            if (exists(at)) {
+            if (exists(at) && rows.version(at) > since) {
                 byte[] name = rows.name(at);
                 if (keyOf(name) >= from) {
                     action.accept(name, new HomeRow(rows.cell(at), rows.version(at), List.of()));

@@ -160,6 +160,11 @@ public final class HomeState implements RangeState {
         return forgotten;
     }
 
+    /** The ground has followed every change up to this version. */
+    long settledVersion() {
+        return Math.min(highestVersion, pending.lowestVersion() - 1);
+    }
+
     long highestVersion() {
         return highestVersion;
     }

@@ -106,10 +106,10 @@ final class HomeTable {
         measure();
     }
 
-    /** Lists the items from this key to the end of its page, without their receipts, and returns the key after that. */
-    long list(long from, BiConsumer<byte[], HomeRow> action) {
+    /** Lists the items newer than a version, from this key to the end of its page, without their receipts, and returns the key after that. */
+    long list(long from, long since, BiConsumer<byte[], HomeRow> action) {
         HomePage page = directory[slot(from)];
-        page.list(from, action);
+        page.list(from, since, action);
         return endOf(page, from);
     }
 

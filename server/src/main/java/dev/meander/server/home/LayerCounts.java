@@ -14,7 +14,7 @@ final class LayerCounts {
 
     LayerCounts(HomeTable table, Span span) {
         for (long key = span.start().cell(); key < span.end().cell(); ) {
-            key = table.list(key, (name, row) -> add(new ItemName(name), row.exists() ? 1 : 0));
+            key = table.list(key, 0, (name, row) -> add(new ItemName(name), row.exists() ? 1 : 0));
         }
     }
 

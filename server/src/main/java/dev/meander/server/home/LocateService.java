@@ -32,6 +32,9 @@ public final class LocateService {
     /** Of rows for one page, however many of them a drop has deleted. */
     private static final int MAX_READ = 4 * PAGE_ITEMS;
 
+    /** What it costs to pass over a page of rows that are all too old to be listed. */
+    private static final int SKIPPED_PAGE_ROWS = 50;
+
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
     private final Replicas replicas;
@@ -75,7 +78,9 @@ public final class LocateService {
         LocateReply.Builder reply = LocateReply.newBuilder();
         if (name != null) {
             add(state, name, state.table().get(name), reply);
-        } else if (request.getCountLayers() || !request.getCountLayer().isEmpty()) {
+        } else if (request.getCountItems()
+                || request.getCountLayers()
+                || !request.getCountLayer().isEmpty()) {
             if (!home.span().start().equals(key)) {
                 return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
             }
@@ -84,8 +89,15 @@ public final class LocateService {
                         .forEach((layer, count) -> reply.addLayers(
                                 LayerTotal.newBuilder().setLayer(layer).setCount(count)));
             }
-            reply.setCount(state.counts().of(request.getCountLayer()))
+            reply.setCount(
+                            request.getCountLayer().isEmpty()
+                                    ? 0
+                                    : state.counts().of(request.getCountLayer()))
+                    .setItems(state.items())
+                    .setSettled(state.settledVersion())
                     .setNext(Wire.of(home.span().end()));
+        } else if (request.getSince() != 0 && state.highestVersion() <= request.getSince()) {
+            reply.setNext(Wire.of(home.span().end()));
         } else {
             list(state, key.cell(), request, home.span().end().cell(), reply);
         }
@@ -105,8 +117,9 @@ public final class LocateService {
                         && reply.getArrivingCount() < 4
                         && !reply.hasNext(); ) {
             List<Listed> some = new ArrayList<>();
-            next = state.table().list(next, (name, row) -> some.add(new Listed(new ItemName(name), row)));
-            read += some.size();
+            next = state.table()
+                    .list(next, request.getSince(), (name, row) -> some.add(new Listed(new ItemName(name), row)));
+            read += Math.max(some.size(), SKIPPED_PAGE_ROWS);
             some.removeIf(listed -> listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0);
             if (some.size() > MAX_LISTED) {
                 some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())

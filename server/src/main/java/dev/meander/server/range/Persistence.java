@@ -20,7 +20,9 @@ import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,10 @@ public final class Persistence implements ReplicaHost.Store {
     private final Disk disk;
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
+
+    /** By range: what its replica had applied at the last durable checkpoint, of those since the server started. */
+    private final Map<Long, Long> savedIndexes = new HashMap<>();
+
     private Changes changes = new Changes();
     private List<Runnable> onDurable = new ArrayList<>();
     private LogBatch.Builder batch = LogBatch.newBuilder();
@@ -150,6 +156,7 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     void removed(Replica replica) {
+        savedIndexes.remove(replica.id());
         changes.deleteRecord(replica.id());
         pending.removed(replica.id(), changes);
         changes.putRecord(-replica.id(), Longs.toByteArray(replica.self()));
@@ -194,6 +201,22 @@ public final class Persistence implements ReplicaHost.Store {
         disk.read(span, reader, done, damaged);
     }
 
+    /** Reads some of a replica's rows as they were at this index of its log or later, unless it has none such. */
+    public <T extends Disk.RowReader> void readSaved(
+            Replica replica, long index, Span span, T reader, Consumer<T> done, Runnable failed) {
+        if (replica.status != Replica.Status.ACTIVE
+                || replica.isQuarantined()
+                || replica.applied() < index
+                || !replica.span().intersect(span).equals(span)) {
+            failed.run();
+        } else if (savedIndexes.getOrDefault(replica.id(), 0L) >= index) {
+            disk.read(span, reader, done, failed);
+        } else {
+            changed(replica);
+            checkpointSoon(() -> readSaved(replica, index, span, reader, done, failed));
+        }
+    }
+
     void tick(long nowNanos) {
         if (full == disk.hasRoom()) {
             full = !full;
@@ -217,7 +240,8 @@ public final class Persistence implements ReplicaHost.Store {
                 changes.putRecord(
                         replica.id(),
                         pending.withoutOld(replica.record(), changes).toByteArray());
-                callbacks.add(() -> saved(replica, range));
+                long index = replica.applied();
+                callbacks.add(() -> saved(replica, range, index));
             }
         }
         changed.clear();
@@ -253,7 +277,10 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     /** Peers know an old disk by its count of log syncs, so one must come between a freeze's checkpoint and its report. */
-    private void saved(Replica replica, RangeDescriptor range) {
+    private void saved(Replica replica, RangeDescriptor range, long index) {
+        if (replica.status != Replica.Status.REMOVED) {
+            savedIndexes.put(replica.id(), index);
+        }
         if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
             log(replica, RaftState.getDefaultInstance(), () -> {
                 replica.savedGeneration = range.getGeneration();

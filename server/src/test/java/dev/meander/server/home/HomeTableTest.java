@@ -106,6 +106,7 @@ class HomeTableTest {
             for (long key = start; key < end; ) {
                 key = table.list(
                         key,
+                        0,
                         (name, row) ->
                                 assertThat(listed.put(new ItemName(name), row)).isNull());
             }

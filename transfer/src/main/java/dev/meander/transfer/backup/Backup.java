@@ -1,11 +1,16 @@
 package dev.meander.transfer.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.math.IntMath;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Retry;
 import dev.meander.wire.ClusterStatus;
 import java.io.IOException;
@@ -19,18 +24,28 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Writes one share of a backup, or the parts that an interrupted run has left to do. */
+/**
+ * Writes one share of a backup, or the parts that an interrupted run has left to do. An export of one slice has the
+ * servers read all the ground, so each <em>pass</em> exports many neighbouring parts together.
+ */
 public final class Backup {
-    /** A part is the most that an interruption undoes for each thread. */
+    /** A part is the most that an interruption of a restore undoes for each thread. */
     private static final long PART_ITEMS = 250_000;
 
     /** As the servers count them, over all replicas. */
     private static final long PART_STORED_BYTES = 256 << 20;
 
     private static final int MIN_PARTS = 16;
-    private static final int MAX_PARTS = 1 << 16;
+
+    /** Those of the passes in progress are all open at once. */
+    private static final int MAX_PARTS = 512;
+
+    /** Over all shares. A pass is the most that an interruption of a backup undoes for each thread. */
+    private static final int MIN_PASSES = 4;
 
     /** What the share holds, with the parts of earlier runs. */
     public record Result(long items, long bytes, int parts) {}
@@ -146,7 +161,7 @@ public final class Backup {
                 .mapToLong(ClusterStatus.Node::getBytes)
                 .sum();
         long wanted = Math.max(items / PART_ITEMS, bytes / PART_STORED_BYTES);
-        return Math.clamp(wanted / share.of(), MIN_PARTS, Math.max(MIN_PARTS, MAX_PARTS / share.of()));
+        return IntMath.ceilingPowerOfTwo(Math.clamp(wanted / share.of(), MIN_PARTS, MAX_PARTS));
     }
 
     private List<Part.Summary> complete(Manifest plan, int threads, long items, Retry retry) throws IOException {
@@ -156,28 +171,54 @@ public final class Backup {
         List<Integer> left =
                 all.stream().filter(number -> !done.containsKey(number)).toList();
         tally.expect(items * left.size() / all.size());
-        Workers.each(
-                threads,
-                left,
-                connect,
-                (client, number) -> done.put(number, retry.call(() -> write(client, plan, number))));
+        int passes = Math.max(threads, Math.ceilDiv(MIN_PASSES, share.of()));
+        int partsPerPass = IntMath.gcd(plan.slices(), Integer.highestOneBit(Math.max(1, plan.slices() / passes)));
+        List<List<Integer>> byPass = List.copyOf(left.stream()
+                .collect(Collectors.groupingBy(number -> number / partsPerPass))
+                .values());
+        Workers.each(threads, byPass, connect, (client, numbers) -> {
+            retry.call(() -> write(client, plan, numbers, partsPerPass));
+            for (int number : numbers) {
+                Part part = plan.part(dir, number);
+                done.put(
+                        number,
+                        part.check()
+                                .orElseThrow(
+                                        () -> new IOException(part.file() + " does not read back as it was written")));
+            }
+        });
         return List.copyOf(done.values());
     }
 
-    private Part.Summary write(MeanderClient client, Manifest plan, int number) throws IOException {
-        Part part = plan.part(dir, number);
-        int slice = (share.number() - 1) * plan.slices() + number;
+    /** Writes these parts of one pass, and gives how many items they have. */
+    private long write(MeanderClient client, Manifest plan, List<Integer> numbers, int partsPerPass)
+            throws IOException {
+        int slices = share.of() * plan.slices();
+        int first = (share.number() - 1) * plan.slices();
         AtomicLong counted = new AtomicLong();
         try {
-            part.write(sink -> client.export(List.of(), slice, share.of() * plan.slices(), page -> {
-                page.forEach(sink);
-                counted.addAndGet(page.size());
-                tally.add(page.size());
-            }));
+            Part.write(numbers.stream().map(number -> plan.part(dir, number)).toList(), sinks -> {
+                Part.@Nullable Sink[] byNumber = new Part.Sink[plan.slices()];
+                IntStream.range(0, numbers.size()).forEach(i -> byNumber[numbers.get(i)] = sinks.get(i));
+                client.export(List.of(), (first + numbers.getFirst()) / partsPerPass, slices / partsPerPass, page -> {
+                    int kept = 0;
+                    for (Item item : page) {
+                        ItemName name = ItemName.of(
+                                item.layer().getBytes(UTF_8), item.id().getBytes(UTF_8));
+                        Part.Sink sink = byNumber[NameSlices.of(name, slices) - first];
+                        if (sink != null) {
+                            sink.accept(name, item);
+                            kept++;
+                        }
+                    }
+                    counted.addAndGet(kept);
+                    tally.add(kept);
+                });
+            });
         } catch (MeanderException e) {
             tally.add(-counted.get());
             throw new MeanderException(e.code(), e.getMessage() + ". Run the same command again to resume");
         }
-        return part.check().orElseThrow(() -> new IOException(part.file() + " does not read back as it was written"));
+        return counted.get();
     }
 }

@@ -12,6 +12,7 @@ import com.google.protobuf.CodedOutputStream;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.WholeFile;
@@ -23,7 +24,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -47,12 +50,27 @@ record Part(Path file, String identity) {
     /** @param lasting the items that never expire */
     record Summary(long items, long lasting, long bytes, String checksum) {}
 
-    /** Replaces the file with the items that the source gives, or leaves it as it was. */
-    void write(Consumer<Consumer<Item>> source) throws IOException {
-        WholeFile.write(file, out -> {
-            Hasher hasher = hasher();
+    /** Takes the items of one part. */
+    interface Sink {
+        void accept(ItemName name, Item item);
+    }
+
+    /** Replaces each file with the items that the source gives to its sink, or leaves it as it was. */
+    static void write(List<Part> parts, Consumer<List<Sink>> source) throws IOException {
+        write(parts, new ArrayList<>(), source);
+    }
+
+    private static void write(List<Part> parts, List<Sink> opened, Consumer<List<Sink>> source) throws IOException {
+        if (opened.size() == parts.size()) {
+            source.accept(opened);
+            return;
+        }
+        Part part = parts.get(opened.size());
+        WholeFile.write(part.file, out -> {
+            Hasher hasher = part.hasher();
             Encoder encoder = new Encoder(new TeeOutputStream(out, Funnels.asOutputStream(hasher)));
-            source.accept(encoder);
+            opened.add(encoder);
+            write(parts, opened, source);
             encoder.finish();
             out.write(hasher.hash().asBytes());
         });
@@ -109,7 +127,7 @@ record Part(Path file, String identity) {
         return Hashing.sha256().newHasher().putString(identity, UTF_8);
     }
 
-    private static final class Encoder implements Consumer<Item> {
+    private static final class Encoder implements Sink {
         private final CodedOutputStream out;
         private long items;
         private long lasting;
@@ -119,11 +137,12 @@ record Part(Path file, String identity) {
         }
 
         @Override
-        public void accept(Item item) {
+        public void accept(ItemName name, Item item) {
             Duration left = item.timeLeft();
             try {
-                out.writeStringNoTag(item.layer());
-                out.writeStringNoTag(item.id());
+                // A name starts with its layer's length, but not as a varint.
+                writeText(name.bytes(), 1, name.idOffset());
+                writeText(name.bytes(), name.idOffset(), name.bytes().length);
                 out.writeDoubleNoTag(item.lat());
                 out.writeDoubleNoTag(item.lon());
                 out.writeByteArrayNoTag(item.value());
@@ -135,6 +154,11 @@ record Part(Path file, String identity) {
             }
             items++;
             lasting += left == null ? 1 : 0;
+        }
+
+        private void writeText(byte[] utf8, int from, int to) throws IOException {
+            out.writeUInt32NoTag(to - from);
+            out.writeRawBytes(utf8, from, to - from);
         }
 
         void finish() throws IOException {

@@ -1,181 +1,142 @@
 package dev.meander.client.internal.read;
 
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.meander.client.Item;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.NameSlices;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.protocol.RowPage;
+import dev.meander.protocol.Rows;
+import dev.meander.protocol.SipHash;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.Fetched;
-import dev.meander.wire.LocateReply;
-import dev.meander.wire.LocateRequest;
-import dev.meander.wire.Place;
-import dev.meander.wire.WireItem;
-import java.math.BigInteger;
-import java.util.ArrayDeque;
+import dev.meander.wire.ScanRequest;
+import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Walks the homes in key order, and reads each item that they list. A name has one home key, so the walk meets it once
- * however it moves, and unlike a search it may take any length of time.
+ * Gives each item once, in any length of time and however items move. A <em>pass</em> has three steps:
+ *
+ * <ol>
+ *   <li>The homes give a {@link Baseline}.
+ *   <li>A {@link GroundWalk} gives the rows that are no newer, of which a name has one at most. Their names are kept.
+ *   <li>A {@link HomeWalk} gives the items that have changed since the baseline, but for those names.
+ * </ol>
+ *
+ * An item that step 3 finds unchanged lay in one place throughout step 2, which has therefore given it. If the names
+ * would not fit in memory, each of several passes takes a part of them, and reads all the ground for that.
  */
 public final class Export {
-    /** Pages of homes whose items are being read at once. */
-    private static final int MAX_FETCHES = 4;
+    /** To read so many rows in order costs about as much as to look one up. */
+    private static final int ROWS_PER_LOOKUP = 64;
 
-    private static final int MAX_GETS = 16;
+    /** A page from the disk starts with a block of each run, which should be the lesser part of its work. */
+    private static final int SEARCH_PAGES_PER_PAGE = 4;
 
     private final Scope scope;
     private final Set<String> layers;
     private final Span homes;
     private final PageQueue<List<Item>> pages;
-    private final List<Fetch> fetches = new ArrayList<>();
-    /** Items that were no longer where their home had said. */
-    private final ArrayDeque<ItemName> moved = new ArrayDeque<>();
-
-    private Key from;
-    /** The last name listed, if a page has ended among the names of the key {@link #from}. */
-    private ByteString after = ByteString.EMPTY;
-
-    private boolean locating;
-    private int gets;
 
     public Export(Scope scope, Set<String> layers, Span homes, PageQueue<List<Item>> pages) {
         this.scope = scope;
         this.layers = layers;
         this.homes = homes;
-        this.from = homes.start();
         this.pages = pages;
     }
 
-    /** One of so many equal runs of home keys, from 0. Equal fractions give equal borders. */
+    /** One of so many equal runs of home keys, from 0. */
     public static Span slice(int slice, int slices) {
         if (slice < 0 || slice >= slices) {
             throw Checks.invalid("there is no slice " + slice + " of " + slices + "; they count from 0");
         }
-        return new Span(border(slice, slices), border(slice + 1, slices));
-    }
-
-    private static Key border(int slice, int slices) {
-        BigInteger offset = BigInteger.valueOf(slice).shiftLeft(Key.FACE_SHIFT).divide(BigInteger.valueOf(slices));
-        return new Key(Key.FIRST_HOME.cell() + offset.longValueExact(), 0);
+        return NameSlices.span(slice, slices);
     }
 
     public void start() {
-        pages.onRoom(() -> {
-            scope.renew();
-            List.copyOf(fetches).forEach(Fetch::resume);
-            advance();
+        Baseline.take(scope, layers, baseline -> {
+            long names = expected(baseline, homes);
+            long most = Math.max(1, scope.options.maxAnswerBytes() / GivenNames.BYTES_PER_NAME);
+            if (Math.min(names, most) * ROWS_PER_LOOKUP <= baseline.items) {
+                new HomeWalk(scope, homes, key -> 0, this::isWanted, pages, this::finish).start();
+            } else {
+                pass(baseline, 0, (int) LongMath.divide(names, most, RoundingMode.CEILING));
+            }
         });
-        advance();
     }
 
-    private void advance() {
-        while (!scope.hasEnded() && !moved.isEmpty() && gets < MAX_GETS && pages.room() > 0) {
-            gets++;
-            scope.renew();
-            new Get(scope, moved.remove(), true, item -> {
-                        gets--;
-                        item.ifPresent(found -> pages.add(List.of(found)));
-                        advance();
-                    })
-                    .resume();
-        }
-        if (scope.hasEnded() || locating || !moved.isEmpty()) {
-            return;
-        }
-        if (!from.isBefore(homes.end())) {
-            if (fetches.isEmpty() && gets == 0) {
-                pages.finish(List.of());
-            }
-        } else if (fetches.size() < MAX_FETCHES && pages.room() > 0) {
-            locating = true;
-            scope.renew();
-            LocateRequest request = LocateRequest.newBuilder()
-                    .setFrom(Wire.of(from))
-                    .setAfter(after)
-                    .build();
-            new Locate(scope, from, request, this::located).resume();
-        }
-    }
-
-    private void located(LocateReply reply) {
-        if (!Locate.leadsOn(scope, from, after, reply)) {
-            return;
-        }
-        Key next = Wire.key(reply.getNext());
-        from = next;
-        after = reply.getAfter();
+    private void pass(Baseline baseline, int pass, int passes) {
+        Span part = NameSlices.part(homes, pass, passes);
+        SipHash hash = new SipHash(
+                scope.cluster.loop.random().nextLong(),
+                scope.cluster.loop.random().nextLong());
+        GivenNames given = new GivenNames(hash, part, expected(baseline, part));
+        Runnable next = pass + 1 == passes
+                ? this::finish
+                : () -> Baseline.take(scope, layers, newer -> pass(newer, pass + 1, passes));
+        HomeWalk changed = new HomeWalk(
+                scope, part, baseline::versionAt, name -> isWanted(name) && !given.contains(name), pages, next);
+        ScanRequest question = ScanRequest.newBuilder()
+                .setHomes(Wire.of(part))
+                .addAllLayers(layers.size() > RequestLimits.MAX_LAYERS ? Set.of() : layers)
+                .setPageBytes(IntMath.saturatedMultiply(scope.options.pageBytes(), SEARCH_PAGES_PER_PAGE))
+                .build();
+        GroundWalk unchanged =
+                new GroundWalk(scope, question, pages::room, rows -> give(rows, baseline, given), changed::start);
+        pages.onRoom(unchanged::resume);
         scope.renew();
-        Set<ItemName> arriving = new HashSet<>();
+        unchanged.resume();
+    }
+
+    private void give(ByteString rows, Baseline baseline, GivenNames given) {
         List<Item> items = new ArrayList<>();
-        for (WireItem item : reply.getArrivingList()) {
-            ItemName name = ItemName.of(item.getName());
-            if (isWanted(name) && arriving.add(name)) {
-                items.add(Get.item(scope, name, item));
+        long nowMillis = scope.cluster.peers.timeMillis();
+        RowPage.forEach(rows, (name, row) -> {
+            if (Rows.version(row, 0) <= baseline.versionAt(name.homeKey()) && isWanted(name)) {
+                given.add(name);
+                items.add(item(name, row, nowMillis));
             }
-        }
-        Fetch fetch = new PageFetch();
-        for (Place place : reply.getPlacesList()) {
-            ItemName name = ItemName.of(place.getName());
-            if (isWanted(name) && !arriving.contains(name)) {
-                fetch.want(name, place);
-            }
-        }
+        });
         if (!items.isEmpty()) {
             pages.add(items);
         }
-        fetches.add(fetch);
-        locating = false;
-        fetch.resume();
-        advance();
+    }
+
+    private static Item item(ItemName name, byte[] row, long nowMillis) {
+        int attributes = Rows.attributesAt(row);
+        return new Item(
+                name.layer(),
+                name.id(),
+                Rows.lat(row, 0),
+                Rows.lon(row, 0),
+                Arrays.copyOfRange(row, attributes - Rows.valueBytes(row, 0), attributes),
+                Rows.version(row, 0),
+                Attributes.fields(row, attributes, row.length),
+                Attributes.timeLeft(row, attributes, row.length, nowMillis));
     }
 
     private boolean isWanted(ItemName name) {
-        return homes.contains(name.homeKey()) && (layers.isEmpty() || layers.contains(name.layer()));
+        return layers.isEmpty() || layers.contains(name.layer());
     }
 
-    private final class PageFetch extends Fetch {
-        private List<Item> items = new ArrayList<>();
+    private static long expected(Baseline baseline, Span part) {
+        return (long) Math.ceil(baseline.wanted * (width(part) / width(Span.HOMES)));
+    }
 
-        PageFetch() {
-            super(Export.this.scope, new Trace());
-        }
+    private static double width(Span homes) {
+        return (double) (homes.end().cell() - homes.start().cell());
+    }
 
-        @Override
-        boolean settle(Want want, Fetched fetched) {
-            if (Get.isThere(want, fetched)) {
-                items.add(Get.item(scope, want.name, fetched.getItem()));
-            } else {
-                moved.add(want.name);
-            }
-            return true;
-        }
-
-        @Override
-        void replyDone() {
-            if (!items.isEmpty()) {
-                List<Item> page = items;
-                items = new ArrayList<>();
-                pages.add(page);
-            }
-        }
-
-        @Override
-        boolean isPaused() {
-            return pages.room() <= 0;
-        }
-
-        @Override
-        void finished() {
-            fetches.remove(this);
-            Export.this.advance();
-        }
+    private void finish() {
+        pages.finish(List.of());
     }
 }

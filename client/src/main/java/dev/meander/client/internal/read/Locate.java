@@ -48,11 +48,12 @@ public final class Locate extends Operation {
 
     /** Whether a page of names ends past where it began. If not, fails the call. */
     public static boolean leadsOn(Scope scope, Key from, ByteString after, LocateReply page) {
-        Key next = Wire.key(page.getNext());
-        if (next.isBefore(from)
-                || (next.equals(from)
-                        && (page.getAfter().isEmpty() || page.getAfter().equals(after)))) {
-            scope.fail(Errors.onLoop(ErrorCode.UNAVAILABLE, "a home's page does not say where it ends"));
+        return leadsOn(scope, from, after, Wire.key(page.getNext()), page.getAfter());
+    }
+
+    static boolean leadsOn(Scope scope, Key from, ByteString after, Key next, ByteString nextAfter) {
+        if (next.isBefore(from) || (next.equals(from) && (nextAfter.isEmpty() || nextAfter.equals(after)))) {
+            scope.fail(Errors.onLoop(ErrorCode.UNAVAILABLE, "a server's page does not say where it ends"));
             return false;
         }
         return true;

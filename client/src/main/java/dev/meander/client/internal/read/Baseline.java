@@ -1,0 +1,62 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.internal.call.Scope;
+import dev.meander.geo.Key;
+import dev.meander.wire.LocateRequest;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * For each home, the version up to which it had <em>settled</em> its changes at the start of an export: the ground had
+ * followed all of them. So the ground has exactly one row of a name at or below that version until the name changes
+ * again, and none once that change is settled too.
+ */
+final class Baseline {
+    /** How many items the cluster had, and how many of those the export wants. */
+    final long items;
+
+    final long wanted;
+
+    /** The cell at which each home starts, in order. */
+    private final long[] starts;
+
+    private final long[] versions;
+
+    private Baseline(SortedMap<Key, Long> settled, long items, long wanted) {
+        this.items = items;
+        this.wanted = wanted;
+        this.starts = settled.keySet().stream().mapToLong(Key::cell).toArray();
+        this.versions = settled.values().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** No layers means all. */
+    static void take(Scope scope, Set<String> layers, Consumer<Baseline> then) {
+        SortedMap<Key, Long> settled = new TreeMap<>();
+        long[] items = {0, 0};
+        LocateRequest question = LocateRequest.newBuilder()
+                .setCountItems(true)
+                .setCountLayers(!layers.isEmpty())
+                .build();
+        new HomeTour(
+                        scope,
+                        question,
+                        (start, reply) -> {
+                            settled.put(start, reply.getSettled());
+                            items[0] += reply.getItems();
+                            reply.getLayersList()
+                                    .forEach(total ->
+                                            items[1] += layers.contains(total.getLayer()) ? total.getCount() : 0);
+                        },
+                        () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1])))
+                .start();
+    }
+
+    /** That of the home which had this key. Homes never merge, so it holds for all of the home that has it now. */
+    long versionAt(Key homeKey) {
+        int at = Arrays.binarySearch(starts, homeKey.cell());
+        return versions[at >= 0 ? at : -at - 2];
+    }
+}

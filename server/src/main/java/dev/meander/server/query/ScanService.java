@@ -1,0 +1,100 @@
+package dev.meander.server.query;
+
+import static dev.meander.server.base.Counters.Event.FETCHES;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Arrival;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replica;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.ScanRequest;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Gives an export the ground's rows straight from the checkpoint, so it costs the loop next to nothing, and pushes nothing
+ * out of memory. The checkpoint lags behind the log. So the first page of a range is asked under a lease, and the index
+ * that the replica has applied then is one that any replica's checkpoint must reach to give that page or a later one.
+ */
+public final class ScanService {
+    /** Each holds a page in memory, and a thread of the disk. */
+    private static final int MAX_SCANS = 16;
+
+    /** A renewal that takes longer may never come. */
+    private static final long RENEWAL_NANOS = 500_000_000;
+
+    private final Services services;
+    private final Replicas replicas;
+    private int scans;
+
+    public ScanService(Services services, Replicas replicas) {
+        this.services = services;
+        this.replicas = replicas;
+    }
+
+    /** On the loop. */
+    public void handle(ScanRequest request, Arrival arrival, Consumer<Message.Builder> reply) {
+        Span span = Wire.span(request.getSpan());
+        if (span.isEmpty() || !Span.GROUND.contains(span.start())) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "a scan needs a span of the ground"));
+        } else if (scans >= MAX_SCANS) {
+            reply.accept(
+                    Wire.failed(Failure.Code.OVERLOADED, "the server is reading " + MAX_SCANS + " pages for exports"));
+        } else {
+            scans++;
+            begin(request, arrival, true, answer -> {
+                scans--;
+                reply.accept(answer);
+            });
+        }
+    }
+
+    private void begin(ScanRequest request, Arrival arrival, boolean mayWait, Consumer<Message.Builder> reply) {
+        Span asked = Wire.span(request.getSpan());
+        Runnable refuse = () -> reply.accept(Message.newBuilder().setFailure(replicas.notHere(asked.start())));
+        Replica replica = replicas.owning(asked.start());
+        if (replica == null || !replica.mayAnswer(services.loop().nanos())) {
+            refuse.run();
+            return;
+        }
+        boolean first = request.getRange() != replica.id();
+        if (first && !arrival.isCoveredBy(replica.leaseEndNanos(), replica.leaseNanos())) {
+            if (mayWait) {
+                awaitLease(replica, arrival, () -> begin(request, arrival, false, reply));
+            } else {
+                refuse.run();
+            }
+            return;
+        }
+        long index = first ? replica.applied() : request.getIndex();
+        Span span = asked.intersect(replica.span());
+        replicas.persistence()
+                .readSaved(
+                        replica,
+                        index,
+                        span,
+                        new ScanPage(request, span),
+                        page -> {
+                            services.counters().count(FETCHES);
+                            reply.accept(Message.newBuilder()
+                                    .setScanReply(
+                                            page.reply().setRange(replica.id()).setIndex(index))
+                                    .setTimeMs(services.wallClock().estimateMillis()));
+                        },
+                        refuse);
+    }
+
+    private void awaitLease(Replica replica, Arrival arrival, Runnable then) {
+        AtomicBoolean due = new AtomicBoolean(true);
+        Runnable once = () -> {
+            if (due.getAndSet(false)) {
+                services.loop().execute(then);
+            }
+        };
+        var _ = replica.covers(arrival, once);
+        services.loop().schedule(RENEWAL_NANOS, once);
+    }
+}
