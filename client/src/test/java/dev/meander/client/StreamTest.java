@@ -1,8 +1,8 @@
 package dev.meander.client;
 
 import static dev.meander.client.VirtualLoop.MS;
-import static dev.meander.wire.Message.BodyCase.FETCH;
 import static dev.meander.wire.Message.BodyCase.QUERY;
+import static dev.meander.wire.Message.BodyCase.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -145,7 +145,7 @@ class StreamTest {
     void anExportWaitsForItsReaderForAnyTime() {
         Pages<List<Item>> pages = client.export(List.of("b"));
         cluster.loop.runFor(60_000 * MS);
-        assertThat(cluster.received(FETCH).size()).isBetween(1, 25);
+        assertThat(cluster.received(SCAN).size()).isBetween(1, 25);
 
         assertThat(drain(pages, List::size)).isEqualTo(2 * ITEMS / 3);
     }
