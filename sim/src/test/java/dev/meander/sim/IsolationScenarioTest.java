@@ -6,19 +6,25 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.sim.check.Change;
+import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +70,32 @@ class IsolationScenarioTest {
         assertThat(steps).isLessThanOrEqualTo(100);
         dead.forEach(Machine::start);
         recover(stage);
+    }
+
+    /** A patch starts at its old place, so its step may be late already when its new ground first gets it. */
+    @Test
+    void aRangeWithoutAMajorityIsNotCalledSlowForTheLateStepsThatItIsHanded() {
+        Stage stage = apart(1);
+        IntStream.range(0, 20).forEach(number -> stage.put(bike(number), number < 10 ? SOUND : TROUBLED));
+        holdersOf(stage, TROUBLED).stream().limit(2).forEach(machine -> machine.stop(true));
+        long lost = stage.world.now();
+        stage.cluster.network.setCensor(
+                message -> message.getStepReply().getForwardsCount() > 0 && stage.world.now() < lost + 3400 * MILLIS
+                        ? message.toBuilder()
+                                .setFailure(Wire.failure(Failure.Code.MISROUTED, "not yet"))
+                                .build()
+                        : message);
+        Details patch = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
+        for (int number = 0; number < 10; number++) {
+            stage.client.write(List.of(new Edit(bike(number), TROUBLED, 0, Change.Condition.NONE, patch)), _ -> {});
+        }
+        stage.world.runFor(5 * SECONDS);
+
+        List<Outcome> refusals = new ArrayList<>();
+        IntStream.range(20, 30)
+                .forEach(number -> stage.client.write(List.of(Edit.put(bike(number), TROUBLED)), refusals::addAll));
+        stage.cluster.await("the refusals", 5, () -> refusals.size() == 10);
+        assertThat(refusals).extracting(outcome -> outcome.error().code()).containsOnly(ErrorCode.UNAVAILABLE);
     }
 
     /** The homes and each ground range get three servers to themselves, with the planner stopped so that they stay. */

@@ -92,7 +92,9 @@ final class GroundCaller {
         long now = services.loop().nanos();
         GroundTarget target = existingTarget(route);
         Failure refusal = target == null ? null : target.admit(now);
-        if (refusal != null || heardLately(route, target, now)) {
+        if (target != null && refusal != null && target.isUnconfirmed(refusal)) {
+            route(new Probe(key, now, failure -> verdict.accept(failure == null ? refusal : failure)));
+        } else if (refusal != null || heardLately(route, target, now)) {
             verdict.accept(refusal);
         } else {
             route(new Probe(key, now, verdict));

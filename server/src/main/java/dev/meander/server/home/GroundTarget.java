@@ -76,6 +76,14 @@ final class GroundTarget {
         return calls.isEmpty() && steps.isEmpty() && probes.isEmpty() && !probing && !leader.isResting();
     }
 
+    /**
+     * Whether the refusal calls the range slow although no leader has answered, as when steps that are already late come
+     * from another range. It may have lost its majority instead, which only asking it can tell.
+     */
+    boolean isUnconfirmed(Failure refusal) {
+        return refusal.getCode() == Failure.Code.OVERLOADED && heardNanos == LONG_AGO;
+    }
+
     boolean heardLately(long nowNanos) {
         return nowNanos - heardNanos < LATELY_NANOS;
     }
