@@ -128,6 +128,22 @@ class LiveMapTest {
     }
 
     @Test
+    void onlyTheStartOfALongValueIsFetched(Rig rig) {
+        rig.client.put("long", "a", 20, 20, ("x" + "🚲".repeat(100_000)).getBytes(UTF_8));
+        assertThat(rig.http
+                        .get(Http.item("long", "a") + "?preview=true")
+                        .ok()
+                        .get("value")
+                        .asString())
+                .isEqualTo("x" + "🚲".repeat(63));
+        browser.get(rig.http.base() + "/map#20,20,12");
+        browser.findElement(By.id("place")).sendKeys("20, 20\n");
+        Rig.await("the value is shown", () -> text("#results .value").equals("x" + "🚲".repeat(59)));
+        assertThat((Long) browser.executeScript("""
+                return performance.getEntriesByType('resource').find(each => each.name.includes('/items/')).decodedBodySize""")).isBetween(1L, 2000L);
+    }
+
+    @Test
     void thePagesCurveIsTheServers(Rig rig) {
         SplittableRandom random = new SplittableRandom(1);
         List<List<Object>> points = Stream.generate(() -> {

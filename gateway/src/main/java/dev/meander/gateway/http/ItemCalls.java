@@ -13,6 +13,7 @@ import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.WriteFields;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -23,17 +24,21 @@ final class ItemCalls {
     /** Room for one result of a batch, which may be an error's text. */
     private static final int RESULT_BYTES = 400;
 
+    private static final int PREVIEW_BYTES = 256;
+
     private ItemCalls() {}
 
     static void get(Exchange exchange) {
         Target target = exchange.target();
         ItemsJson.Style style =
                 new ItemsJson.Style(SearchCalls.wantsGeoJson(target), target.flag("values", true), true);
+        boolean preview = target.flag("preview", false);
         target.refuseOthers();
         exchange.reply(
                 SearchCalls.contentType(style),
                 exchange.worker().get(layer(target), id(target), style.values()).thenApply(found -> {
-                    Item item = found.orElseThrow(() -> absent(target));
+                    Item whole = found.orElseThrow(() -> absent(target));
+                    Item item = preview ? previewOf(whole) : whole;
                     exchange.requireRoom(style.values() ? item.value().length : 0);
                     return ItemsJson.item(item, style);
                 }));
@@ -89,6 +94,24 @@ final class ItemCalls {
         fields.requireAll(target.all("where"));
         target.refuseOthers();
         return exchange.worker().client().write(fields.toWrite(op, layer(target), id(target)));
+    }
+
+    /** With only the start of its value. A UTF-8 character has up to three bytes after its first, and is never cut. */
+    private static Item previewOf(Item item) {
+        byte[] value = item.value();
+        int end = Math.min(value.length, PREVIEW_BYTES);
+        while (end < value.length && end > PREVIEW_BYTES - 3 && (value[end] & 0xC0) == 0x80) {
+            end--;
+        }
+        return new Item(
+                item.layer(),
+                item.id(),
+                item.lat(),
+                item.lon(),
+                Arrays.copyOf(value, end),
+                item.version(),
+                item.fields(),
+                item.timeLeft());
     }
 
     private static MeanderException absent(Target target) {

@@ -4,7 +4,7 @@ import {changesBetween, nameOf, serverChanges} from './changes.js';
 import {indexOf, positionOf, positionOfKey, widthOf} from './curve.js';
 import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
-import {isRunning, showBadge, showProblems, troubleOf} from './trouble.js';
+import {isRunning, showBadge, showNotices, showProblems, troubleOf} from './trouble.js';
 import {$, api, colourOf, compact, element, nearestCopy, plural, serverLabel, tinted} from './view.js';
 
 const POLL_MS = 1000;
@@ -85,7 +85,9 @@ function setOutage(reason) {
 
 function update(status) {
   const all = status.ranges.map(range => ({...range, from: positionOfKey(range.start), to: positionOfKey(range.end)}));
-  showProblems(status.problems.map(({what, remedy}) => `${what} ${remedy}`), all, goTo);
+  const sentences = ({what, remedy}) => `${what} ${remedy}`;
+  showProblems(status.problems.map(sentences), all, goTo);
+  showNotices(status.notices.map(sentences));
   setOutage(status.current ? null : 'control range down');
   if (outage) return;
   const before = {nodes, ranges};

@@ -5,7 +5,7 @@ import {CurveLayer, circleLayer} from './layers.js';
 import {$, api, element, metres, nearestCopy, plural, serverLabel} from './view.js';
 
 const AUTO_RADIUS_PIXELS = 80;
-/** A value may be a megabyte, so only these few are fetched unasked. */
+/** Each value takes a request, so only these few are fetched unasked. */
 const VALUES_SHOWN = 7;
 
 export function enableSearch(map) {
@@ -102,6 +102,7 @@ function autoRadius(map, centre) {
 }
 
 async function valueOf({layer, id}) {
-  const item = await api(`v1/layers/${encodeURIComponent(layer)}/items/${encodeURIComponent(id)}`).catch(() => ({}));
-  return item.value_base64 ? '(binary)' : (item.value ?? '').slice(0, 60);
+  const path = `v1/layers/${encodeURIComponent(layer)}/items/${encodeURIComponent(id)}?preview=true`;
+  const item = await api(path).catch(() => ({}));
+  return item.value_base64 ? '(binary)' : [...item.value ?? ''].slice(0, 60).join('');
 }

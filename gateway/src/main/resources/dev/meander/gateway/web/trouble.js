@@ -21,6 +21,11 @@ export function showBadge(text, {bad, stale}) {
   document.body.classList.toggle('stale', stale);
 }
 
+/** Notices are oddities of the setup, such as settings that differ. They do not turn the badge red. */
+export function showNotices(texts) {
+  if (texts.join('') !== $('notices').textContent) $('notices').replaceChildren(...texts.map(text => element('li', '', text)));
+}
+
 /** Ranges that the texts name get the map's names, and those on the ground become buttons that call `goTo`. */
 export function showProblems(texts, ranges, goTo) {
   // Rebuilding the list would drop a click or a selection.
