@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect the jobs "meander-gateway" and "meander-server": see docs/operations.md.
+# Prometheus alert rules. They expect the jobs "meander-gateway" and "meander-server": see docs/monitoring.md.
 # Every gateway reports the same cluster, so the rules on the cluster take the gateways' best view of it.
 groups:
   - name: meander
@@ -96,7 +96,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The disk of {{ $labels.instance }} is full, and the ranges that it leads take no writes.
+          summary: The disk of {{ $labels.instance }} is full. A range with two such replicas takes no writes.
       - alert: MeanderDiskDamaged
         expr: increase(meander_server_bad_blocks_total[1h]) > 0
         labels: {severity: warning}

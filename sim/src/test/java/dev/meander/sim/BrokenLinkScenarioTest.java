@@ -95,6 +95,24 @@ class BrokenLinkScenarioTest {
     }
 
     @Test
+    void aLinkIsBlamedOnlyOnceItsEndHasStoppedStalling() {
+        Runnable heal = cut(Cut.BOTH, stage.client.computer, List.of(homeLeader));
+        writesGoOn();
+        for (int i = 0; i < 8; i++) {
+            Runnable thaw = homeLeader.pause();
+            stage.world.runFor(400 * MILLIS);
+            thaw.run();
+            assertThat(write(1)).allMatch(Outcome::saved);
+        }
+        assertThat(stage.problems())
+                .containsExactly("Servers that stall, so that writes go around them: " + homeLeader + ".");
+        assertThat(write(10)).allMatch(Outcome::saved);
+        assertThat(stage.problems())
+                .containsExactly("Broken links, which writes go around: some clients to " + homeLeader + ".");
+        heals(heal);
+    }
+
+    @Test
     void groundThatIsDownIsNoBrokenLinkAndChangesNoHomesLeader() {
         long elections = stage.cluster.total("elections_won");
         List<Runnable> thaws = ground.stream().map(Machine::pause).toList();

@@ -4,6 +4,7 @@ import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 
 import dev.meander.protocol.Link;
+import dev.meander.server.config.Setting;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
@@ -23,6 +24,7 @@ public final class ClusterService {
 
     private final Host host;
     private final ControlRoute route;
+    private final Stalls stalls;
     private final Reporter reporter;
     private final Membership membership;
     private final Gossip gossip;
@@ -32,12 +34,14 @@ public final class ClusterService {
     public ClusterService(Host host) {
         this.host = host;
         route = new ControlRoute(host, this::answerHere);
-        reporter = new Reporter(host, route);
+        stalls = new Stalls(host.config().settings().nanos(Setting.TICK_MS));
+        reporter = new Reporter(host, route, stalls);
         membership = new Membership(host, reporter::serversUp);
         gossip = new Gossip(host);
     }
 
     public void tick() {
+        stalls.tick(host.loop().nanos());
         if (!membership.tick()) {
             return;
         }

@@ -23,7 +23,7 @@ final class Problems {
     private static final int NAMED = 8;
 
     private final Policy policy;
-    private final List<String> brokenLinks;
+    private final Detours detours;
     private final Map<Long, DiskState> disks;
     private final Map<Long, ServerState> servers = new HashMap<>();
     private final List<Long> withoutMajority = new ArrayList<>();
@@ -38,9 +38,9 @@ final class Problems {
     private final List<Problem> problems = new ArrayList<>();
 
     /** {@code disks} is by node id, and may leave out those that are confirmed. */
-    Problems(Policy policy, List<ServerState> states, List<String> brokenLinks, Map<Long, DiskState> disks) {
+    Problems(Policy policy, List<ServerState> states, Detours detours, Map<Long, DiskState> disks) {
         this.disks = disks;
-        this.brokenLinks = brokenLinks;
+        this.detours = detours;
         this.policy = policy;
         states.forEach(state -> servers.put(state.server().getId(), state));
     }
@@ -204,9 +204,13 @@ final class Problems {
                         + policy.repairMillis() / 1000 + " s, or " + policy.zoneRepairMillis() / 1000
                         + " s if their whole zone is out.");
         add(
-                brokenLinks,
+                detours.stallingServers(),
+                "Servers that stall, so that writes go around them",
+                "Look for a lack of processor time or of memory there. Their logs say where they stood still.");
+        add(
+                detours.brokenLinks(),
                 "Broken links, which writes go around",
-                "Calls on them went unanswered, as also happens when either end is overloaded or pauses. Look for stalls in both servers' logs first, and then at the network between them.");
+                "Calls on them go unanswered, though the servers at their ends do not stall. Check the network and its firewalls, and whether the clients named are overloaded.");
         add(inState(nodes, "full"), "Servers whose disks are full", "Free some space, or add servers.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
     }

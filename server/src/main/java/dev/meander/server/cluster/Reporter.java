@@ -21,6 +21,7 @@ final class Reporter {
 
     private final Host host;
     private final ControlRoute route;
+    private final Stalls stalls;
     /** By range id: what the leader of this epoch is known to have. */
     private Map<Long, RangeHint> told = Map.of();
 
@@ -37,7 +38,8 @@ final class Reporter {
     /** What this server's wall clock showed when the last answer was given. */
     private @Nullable TimeBounds reading;
 
-    Reporter(Host host, ControlRoute route) {
+    Reporter(Host host, ControlRoute route, Stalls stalls) {
+        this.stalls = stalls;
         this.host = host;
         this.route = route;
     }
@@ -66,6 +68,7 @@ final class Reporter {
                 .setHardware(host.hardware())
                 .setSpeed((float) host.speed())
                 .setBusy((float) host.busy())
+                .setStalled((float) stalls.share())
                 .setFull(!host.hasRoom())
                 .setDisk(host.diskState());
         Map<Long, RangeHint> led = new HashMap<>();

@@ -13,10 +13,8 @@ import dev.meander.wire.Setup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +47,7 @@ final class Roster {
         Hardware hardware = Hardware.getDefaultInstance();
         Setup setup = Setup.getDefaultInstance();
         double work;
+        double stalled;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
 
@@ -56,6 +55,10 @@ final class Roster {
             this.server = server;
             heardNanos = nanos;
             servedNanos = nanos;
+        }
+
+        Detours.End asEnd() {
+            return new Detours.End(server.getName(), stalled);
         }
     }
 
@@ -250,23 +253,23 @@ final class Roster {
         return isRunning(replaced, now) && (successor == null || successor.heardNanos <= replaced.steadyNanos);
     }
 
-    /** Those whose ends are both up, for people to read. */
-    List<String> brokenLinks() {
+    /** The links that calls go around, though both ends are up. */
+    Detours detours() {
         long now = host.loop().nanos();
-        Set<String> links = new LinkedHashSet<>();
-        BiConsumer<String, Long> add = (from, node) -> {
+        Detours links = new Detours();
+        BiConsumer<Detours.End, Long> add = (from, node) -> {
             Member to = members.get(node);
             if (to != null && isUp(to, now)) {
-                links.add(from + " to " + to.server.getName());
+                links.add(from, to.asEnd());
             }
         };
         for (Member member : inOrder) {
             if (isUp(member, now)) {
-                member.detoured.forEach(node -> add.accept(member.server.getName(), node));
-                member.relayedTo.forEach(node -> add.accept("some clients", node));
+                member.detoured.forEach(node -> add.accept(member.asEnd(), node));
+                member.relayedTo.forEach(node -> add.accept(Detours.CLIENTS, node));
             }
         }
-        return List.copyOf(links);
+        return links;
     }
 
     private boolean isUp(Member member, long now) {
@@ -296,6 +299,7 @@ final class Roster {
         member.heard = true;
         member.heardNanos = now;
         member.work = Reporter.work(report);
+        member.stalled = report.getStalled();
         member.detoured = report.getDetouredList();
         member.relayedTo = report.getRelayedToList();
         member.hardware = report.getHardware();

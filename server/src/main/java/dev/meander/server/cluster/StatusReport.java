@@ -112,7 +112,10 @@ final class StatusReport {
         report.describe(host.self().getId(), host.setup(), !host.hasCaughtUp());
         report.status.setClusterVersion(host.version().current());
         List<ClusterStatus.Problem> own = new Problems(
-                        report.policy, servers, List.of(), Map.of(host.self().getId(), host.diskState()))
+                        report.policy,
+                        servers,
+                        new Detours(),
+                        Map.of(host.self().getId(), host.diskState()))
                 .ofDisks();
         List<String> holders = report.status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("control"))

@@ -69,7 +69,7 @@ final class Statuses {
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
         report.addSetups(roster.lastHeard(), host.version().current());
-        Problems problems = new Problems(policy, servers, roster.brokenLinks(), roster.unconfirmed());
+        Problems problems = new Problems(policy, servers, roster.detours(), roster.unconfirmed());
         Multiset<Long> quarantined = roster.quarantined();
         ledger.view(view -> Slices.each(
                 host.loop(),
