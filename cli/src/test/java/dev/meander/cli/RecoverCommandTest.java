@@ -77,6 +77,44 @@ class RecoverCommandTest {
         assertHolds(rows);
     }
 
+    @Test
+    void aDiskWithAHoleInItsLogVouchesForItsPeersAndIsSetAsideOnceTheyServe() throws IOException {
+        List<String> rows = importRows(1);
+        cluster.kill();
+        cutLog("n1");
+        cluster.names().forEach(cluster::startNode);
+
+        on("status", "--wait", 120).ok();
+        assertThat(cluster.folder("n1").resolve("set-aside-1")).isDirectory();
+        assertHolds(rows);
+    }
+
+    @Test
+    void disksThatAllHaveHolesInTheirLogsStayUntilARecoveryServesTheirCheckpoints()
+            throws IOException, InterruptedException {
+        List<String> rows = importRows(1);
+        // Time for checkpoints to take the rows from the log.
+        Thread.sleep(3000);
+        cluster.kill();
+        for (String name : cluster.names()) {
+            cutLog(name);
+            cluster.startNode(name);
+        }
+        assertThat(on("recover").ok().out()).contains("lost their majority");
+        cluster.names()
+                .forEach(name ->
+                        assertThat(cluster.folder(name).resolve("set-aside-1")).doesNotExist());
+
+        on("recover", "--accept-loss").ok();
+        assertHolds(rows);
+    }
+
+    private void cutLog(String name) throws IOException {
+        for (Path segment : MoreFiles.listFiles(cluster.folder(name).resolve("data/log"))) {
+            Files.write(segment, new byte[100]);
+        }
+    }
+
     private void replaceDisk(String name) throws IOException {
         cluster.killNode(name);
         MoreFiles.deleteRecursively(cluster.folder(name), RecursiveDeleteOption.ALLOW_INSECURE);

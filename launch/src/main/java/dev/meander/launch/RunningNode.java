@@ -48,6 +48,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     private final ServerMetrics metrics;
     private final Consumer<Throwable> crash;
     private @Nullable FileDisk disk;
+    private @Nullable String damage;
     private @Nullable StallWatch watch;
     private SetAside setAside = SetAside.NONE;
     private volatile @Nullable Node node;
@@ -69,13 +70,17 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     /** False if its life ended before it could listen. */
     boolean start(NodeConfig config, Path dir) throws IOException {
         try {
-            FileDisk opened = FileDisk.open(dir, runtime, this::failed);
+            FileDisk opened = openDisk(dir);
             disk = opened;
             metrics.disk.watch(opened);
             setAside = new SetAsideFolders(dir, runtime);
             CompletableFuture<Void> started = CompletableFuture.runAsync(
                     () -> {
                         Node fresh = new Node(config, runtime, runtime, opened, this);
+                        if (damage != null && fresh.host().cluster() == 0) {
+                            rebuild(damage);
+                            return;
+                        }
                         fresh.start();
                         probe = new PeerProbe(fresh.host(), runtime);
                         node = fresh;
@@ -88,7 +93,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
             });
             watch = new StallWatch(runtime, metrics::loopWasLate, stall -> LOG.warn("{}", stall));
         } catch (DamagedDiskException e) {
-            // Without its manifest, or with a hole in its log, no replica knows what it has promised.
+            // Without its manifest, nothing in the folder is a copy of anything.
             rebuild(Messages.of(e));
         } catch (CompletionException e) {
             Throwables.throwIfUnchecked(e.getCause() == null ? e : e.getCause());
@@ -99,6 +104,20 @@ final class RunningNode implements Node.Owner, AutoCloseable {
             }
         }
         return !ended.isDone();
+    }
+
+    /** With a hole in its log, no replica knows what it has promised. The disk is then an old copy of itself. */
+    private FileDisk openDisk(Path dir) throws IOException {
+        try {
+            return FileDisk.open(dir, runtime, this::failed);
+        } catch (DamagedDiskException e) {
+            FileDisk left = FileDisk.openDamaged(dir, runtime, this::failed);
+            damage = Messages.of(e);
+            LOG.warn(
+                    "This disk serves nothing, and is set aside once its ranges have a majority without it: {}",
+                    damage);
+            return left;
+        }
     }
 
     boolean isStarted() {

@@ -17,8 +17,13 @@ public interface Disk {
      *
      * @param doubtfulTail whether the log's end has failed its checksum and been cut, so that batches which were
      *     reported as safe may be missing. It stays true, over restarts too, until the next checkpoint
+     * @param lostWrites whether some are missing for certain. Such a disk can only be read
      */
-    record Recovered(SortedMap<Long, byte[]> records, List<byte[]> batches, boolean doubtfulTail) {}
+    record Recovered(SortedMap<Long, byte[]> records, List<byte[]> batches, boolean doubtfulTail, boolean lostWrites) {
+        public Recovered(SortedMap<Long, byte[]> records, List<byte[]> batches, boolean doubtfulTail) {
+            this(records, batches, doubtfulTail, false);
+        }
+    }
 
     /** Takes rows in key order. May run on another thread, and may keep the arrays. */
     interface RowReader {

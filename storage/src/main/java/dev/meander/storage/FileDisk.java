@@ -1,5 +1,7 @@
 package dev.meander.storage;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.io.Closer;
 import dev.meander.geo.Span;
 import java.io.IOException;
@@ -28,6 +30,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final int UPKEEPS_PER_SPARE = 40;
 
     private final Closer resources;
+    private final boolean readOnly;
     private final Reporter reporter;
     private final Space space;
     private final Store store;
@@ -42,34 +45,38 @@ public final class FileDisk implements Disk, AutoCloseable {
     private long appendedBatches;
     private long syncedBatches;
 
-    private FileDisk(Closer resources, DataFolder folder, Reporter reporter, Segments.Medium medium)
+    private FileDisk(Closer resources, DataFolder folder, Reporter reporter, Segments.Medium medium, boolean readOnly)
             throws IOException {
         this.resources = resources;
+        this.readOnly = readOnly;
         this.reporter = reporter;
         space = new Space(folder.root().resolve("ballast"), reporter);
         workers = new Workers(reporter);
         folder.createIfAbsent(medium);
         // All is read before anything is changed, so a folder that is refused stays as it was.
-        StoredData stored = new StoredData(folder.data(), medium, false);
+        StoredData stored = new StoredData(folder.data(), medium, readOnly);
         RunFiles files = new RunFiles(folder.data().resolve(DataFolder.RUNS), stored.runs, space, reporter, workers);
         resources.register(files::close);
         segments = stored.segments;
         resources.register(segments::close);
-        recovered = stored.recovered();
+        Recovered found = stored.recovered();
+        recovered = new Recovered(found.records(), found.batches(), found.doubtfulTail(), readOnly);
         LogReader.Contents contents = stored.log;
-        if (contents.doubtful()) {
-            LOG.warn("the log fails its checksum at its end, sector {}, and is cut there", contents.end());
-        }
-        space.retryWhileFull(() -> folder.migrate(stored.manifest));
-
-        // What was read may be in the page cache alone. And the doubt must be on record before its cause is erased.
         Manifest manifest = new Manifest(folder.data(), stored.manifest);
         Checkpoint checkpoint = manifest.latest().checkpoint();
-        Commit again =
-                new Commit(manifest.latest().sequence() + 1, checkpoint, recovered.doubtfulTail(), stored.runs.ids());
-        space.retryWhileFull(() -> manifest.write(again, Map.of()));
-        files.deleteStrays();
-        segments.settle(contents);
+        if (!readOnly) {
+            if (contents.doubtful()) {
+                LOG.warn("the log fails its checksum at its end, sector {}, and is cut there", contents.end());
+            }
+            space.retryWhileFull(() -> folder.migrate(stored.manifest));
+
+            // What was read may be in the page cache alone. And the doubt must be on record before its cause is erased.
+            Commit again =
+                    new Commit(manifest.latest().sequence() + 1, checkpoint, found.doubtfulTail(), stored.runs.ids());
+            space.retryWhileFull(() -> manifest.write(again, Map.of()));
+            files.deleteStrays();
+            segments.settle(contents);
+        }
         store = new Store(files, stored.runs, manifest, medium.leastSliceBytes(), space, reporter, workers);
         checkpoints = checkpoint.number();
         appendedBatches = checkpoint.batches() + contents.batches().size();
@@ -92,14 +99,32 @@ public final class FileDisk implements Disk, AutoCloseable {
         return open(dir, loop, onFailure, Segments.Medium.STANDARD);
     }
 
+    /**
+     * Opens a folder that {@link #open} has found damaged, with what is left of it, so that its server can answer for it
+     * until its ranges are whole elsewhere. Its data is never changed: checkpoints are dropped, and nothing may be logged.
+     *
+     * @throws DamagedDiskException if the manifest is lost, so that nothing is left
+     */
+    public static FileDisk openDamaged(Path dir, Executor loop, Consumer<Throwable> onFailure) throws IOException {
+        return open(dir, loop, onFailure, Segments.Medium.STANDARD, true);
+    }
+
     static FileDisk open(Path dir, Executor loop, Consumer<Throwable> onFailure, Segments.Medium medium)
+            throws IOException {
+        return open(dir, loop, onFailure, medium, false);
+    }
+
+    private static FileDisk open(
+            Path dir, Executor loop, Consumer<Throwable> onFailure, Segments.Medium medium, boolean readOnly)
             throws IOException {
         DataFolder folder = DataFolder.lock(dir);
         Closer resources = Closer.create();
         resources.register(folder::close);
         try {
-            FileDisk disk = new FileDisk(resources, folder, new Reporter(loop, onFailure), medium);
-            disk.start();
+            FileDisk disk = new FileDisk(resources, folder, new Reporter(loop, onFailure), medium, readOnly);
+            if (!readOnly) {
+                disk.start();
+            }
             return disk;
         } catch (IOException | RuntimeException e) {
             resources.close();
@@ -132,6 +157,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void append(byte[] batch, Runnable synced) {
+        checkState(!readOnly, "a disk that has lost writes must promise nothing more");
         if (!reporter.stopped()) {
             long number = ++appendedBatches;
             log.append(batch, () -> {
@@ -143,6 +169,10 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void checkpoint(Changes changes, Runnable durable) {
+        if (readOnly) {
+            reporter.deliver(List.of(durable));
+            return;
+        }
         long number = ++checkpoints;
         long batches = appendedBatches;
         CompletableFuture<Long> position = log.barrier();

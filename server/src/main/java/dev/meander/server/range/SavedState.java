@@ -97,7 +97,10 @@ public record SavedState(
             node = node.toBuilder().setHistory(history).build();
         }
         node = node.toBuilder().setVersion(Math.max(version, node.getVersion())).build();
-        node = node.toBuilder().addAllSightings(sightings).build();
+        node = node.toBuilder()
+                .addAllSightings(sightings)
+                .setOutdated(node.getOutdated() || recovered.lostWrites())
+                .build();
         return new SavedState(node, servers, replicas, removed, pendingRecords);
     }
 }

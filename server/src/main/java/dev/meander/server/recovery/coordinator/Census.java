@@ -51,7 +51,26 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
         /** With spans, the servers say all that they know of those keys. */
         CompletableFuture<Census> take(SpanSet spans) {
             Map<String, Message> replies = new TreeMap<>();
-            return askNew(spans, replies).thenApply(_ -> collect(replies));
+            return askNew(spans, replies).thenApply(_ -> {
+                Census census = collect(replies);
+                if (census.answers.isEmpty()) {
+                    Message reply = requireNonNull(replies.get(seeds.getFirst()));
+                    throw new RecoveryException(
+                            Failure.Code.UNAVAILABLE,
+                            "cannot reach the cluster: "
+                                    + (reply.hasFailure()
+                                            ? reply.getFailure().getMessage()
+                                            : "its disks have been given up"));
+                }
+                return census;
+            });
+        }
+
+        /** Who answers now, which may be nobody while all are setting their folders aside. */
+        CompletableFuture<Collection<Survey>> rollCall() {
+            Map<String, Message> replies = new TreeMap<>();
+            return askNew(new SpanSet(), replies)
+                    .thenApply(_ -> collect(replies).answers.values());
         }
 
         private CompletableFuture<Void> askNew(SpanSet spans, Map<String, Message> replies) {
@@ -146,14 +165,6 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
                     }
                 }
             });
-            if (census.answers.isEmpty()) {
-                throw new RecoveryException(
-                        Failure.Code.UNAVAILABLE,
-                        "cannot reach the cluster: "
-                                + requireNonNull(replies.get(seeds.getFirst()))
-                                        .getFailure()
-                                        .getMessage());
-            }
             return census;
         }
     }

@@ -240,9 +240,9 @@ public final class Recovery {
      * peer which was given up gets its verdict.
      */
     private CompletableFuture<Void> awaitReturn(List<String> names, long beganNanos) {
-        return surveys.take(new SpanSet()).thenCompose(census -> {
+        return surveys.rollCall().thenCompose(answers -> {
             List<String> missing = new ArrayList<>(names);
-            census.answers().values().stream()
+            answers.stream()
                     .filter(answer -> !isAboutToKnow(answer.getDisk()))
                     .forEach(answer -> missing.remove(answer.getSelf().getName()));
             return missing.isEmpty()
