@@ -193,12 +193,31 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     /** Reads the rows as they are now, as {@link Disk#read} does. Not to be called in the middle of applying an entry. */
-    <T extends Disk.RowReader> void read(Replica replica, T reader, Consumer<T> done, Runnable damaged) {
+    public <T extends Disk.RowReader> void read(Replica replica, T reader, Consumer<T> done, Runnable damaged) {
         Span span = replica.span();
         if (replica.unsaved) {
             checkpoint();
         }
         disk.read(span, reader, done, damaged);
+    }
+
+    /** Keeps the rows as they are now, for as many reads as it takes. */
+    Disk.View view(Replica replica) {
+        if (replica.unsaved) {
+            checkpoint();
+        }
+        return disk.view(replica.span());
+    }
+
+    Disk.Stage stage(Span span) {
+        return disk.stage(span);
+    }
+
+    /** Checkpoints now, with the stage's rows in the place of all others of its span. */
+    void commit(Disk.Stage stage, Runnable durable) {
+        stage.commitWith(changes);
+        onDurable.add(durable);
+        checkpoint();
     }
 
     /** Reads some of a replica's rows as they were at this index of its log or later, unless it has none such. */

@@ -1,5 +1,6 @@
 package dev.meander.server.range;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.SNAPSHOTS_INSTALLED;
 import static dev.meander.server.base.Counters.Event.SNAPSHOTS_OVERLAPPING;
 import static dev.meander.server.base.Counters.Event.SNAPSHOTS_OVER_MERGE;
@@ -9,7 +10,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica.Status;
-import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -27,7 +28,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes in copies of ranges. A copy is gathered in memory and installed in one checkpoint, so a crash never leaves a
+ * Takes in copies of ranges. A copy is gathered in a file of its own and installed by one checkpoint, so a crash never leaves a
  * replica with less than it had acknowledged.
  */
 final class SnapshotReceiver {
@@ -36,15 +37,19 @@ final class SnapshotReceiver {
 
     private static final class Transfer {
         final long range;
-        final long reservedBytes;
-        final Changes rows = new Changes();
+        final Span span;
+        final Disk.Stage rows;
         final List<Change> pending = new ArrayList<>();
+
+        /** The number of the next piece, or 0 while the disk is busy with the last. */
         int next = 1;
+
         long heardNanos;
 
-        Transfer(long range, long reservedBytes, long nowNanos) {
-            this.reservedBytes = reservedBytes;
+        Transfer(long range, Span span, Disk.Stage rows, long nowNanos) {
             this.range = range;
+            this.span = span;
+            this.rows = rows;
             this.heardNanos = nowNanos;
         }
     }
@@ -81,55 +86,77 @@ final class SnapshotReceiver {
     }
 
     private void abandon(Predicate<Transfer> which) {
-        transfers.values().stream().filter(which).forEach(this::release);
+        transfers.values().stream().filter(which).forEach(transfer -> transfer.rows.discard());
         transfers.values().removeIf(which);
     }
 
-    private void release(Transfer transfer) {
-        residency.release(transfer.reservedBytes);
+    void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
+        Transfer transfer = transfers.get(chunk.getTransfer());
+        String refusal = chunk.hasRecord() ? refusal(chunk.getRecord(), chunk.getIfAbsent()) : null;
+        if (refusal == null && transfer == null && chunk.getNumber() == 0 && begin(chunk)) {
+            reply.accept(accepted());
+        } else if (refusal != null || transfer == null || transfer.next == 0 || transfer.next != chunk.getNumber()) {
+            refuse(chunk, refusal == null ? "busy" : refusal, reply);
+        } else {
+            store(chunk, transfer, reply);
+        }
     }
 
-    void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
-        Runnable accept = () -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
-        Transfer transfer = transfers.remove(chunk.getTransfer());
-        String refusal = chunk.hasRecord() ? refusal(chunk.getRecord(), chunk.getIfAbsent()) : null;
-        if (refusal == null && chunk.getNumber() == 0) {
-            long range = chunk.getRecord().getRange().getId();
-            long now = services.loop().nanos();
-            long bytes = Residency.estimate(chunk.getRecord().getMeta());
-            abandon(other -> other.range == range && now - other.heardNanos > IDLE_NANOS / 6);
-            if (transfer == null
-                    && transfers.size() < MAX_TRANSFERS
-                    && !persistence.isBacklogged()
-                    && transfers.values().stream().noneMatch(other -> other.range == range)
-                    && residency.reserve(bytes)) {
-                transfers.put(chunk.getTransfer(), new Transfer(range, bytes, now));
-                accept.run();
-                return;
-            }
+    private boolean begin(SnapshotChunk offer) {
+        long range = offer.getRecord().getRange().getId();
+        long now = services.loop().nanos();
+        abandon(other -> other.range == range && now - other.heardNanos > IDLE_NANOS / 6);
+        boolean hasRoom = transfers.size() < MAX_TRANSFERS
+                && !persistence.isBacklogged()
+                && transfers.values().stream().noneMatch(other -> other.range == range);
+        if (hasRoom) {
+            Span span = Wire.span(offer.getRecord().getRange());
+            transfers.put(offer.getTransfer(), new Transfer(range, span, persistence.stage(span), now));
         }
-        if (refusal != null || transfer == null || transfer.next++ != chunk.getNumber()) {
-            if (transfer != null) {
-                release(transfer);
-            }
-            Failure hints =
-                    table.notHere(Wire.span(chunk.getRecord().getRange()).start());
-            reply.accept(
-                    Message.newBuilder().setFailure(hints.toBuilder().setMessage(refusal == null ? "busy" : refusal)));
-        } else if (chunk.hasRecord()) {
-            ReplicaRecord.Builder record = chunk.getRecord().toBuilder();
-            record.getMetaBuilder().addAllPending(transfer.pending);
-            install(record.build(), transfer.rows, () -> {
-                release(transfer);
-                accept.run();
-            });
+        return hasRoom;
+    }
+
+    /** A piece is accepted once it is written, so the sender goes no faster than this disk. */
+    private void store(SnapshotChunk chunk, Transfer transfer, Consumer<Message.Builder> reply) {
+        transfer.next = 0;
+        transfer.heardNanos = services.loop().nanos();
+        transfer.pending.addAll(chunk.getPendingList());
+        Runnable full = () -> refuse(chunk, "this disk is full", reply);
+        if (chunk.hasRecord()) {
+            transfer.rows.finish(() -> finish(chunk, transfer, reply), full);
         } else {
-            SnapshotRows.unpack(chunk.getRows(), transfer.rows);
-            transfer.pending.addAll(chunk.getPendingList());
-            transfer.heardNanos = services.loop().nanos();
-            transfers.put(chunk.getTransfer(), transfer);
-            accept.run();
+            Runnable written = () -> {
+                transfer.next = chunk.getNumber() + 1;
+                reply.accept(accepted());
+            };
+            transfer.rows.add(SnapshotRows.unpack(chunk.getRows()), written, full);
         }
+    }
+
+    /** Anything may have changed while the disk was syncing. */
+    private void finish(SnapshotChunk last, Transfer transfer, Consumer<Message.Builder> reply) {
+        checkState(Wire.span(last.getRecord().getRange()).equals(transfer.span), "a copy has changed its span");
+        String refusal = refusal(last.getRecord(), last.getIfAbsent());
+        if (refusal != null || !transfers.remove(last.getTransfer(), transfer)) {
+            refuse(last, refusal == null ? "busy" : refusal, reply);
+            return;
+        }
+        ReplicaRecord.Builder record = last.getRecord().toBuilder();
+        record.getMetaBuilder().addAllPending(transfer.pending);
+        install(record.build(), transfer.rows, () -> reply.accept(accepted()));
+    }
+
+    private static Message.Builder accepted() {
+        return Message.newBuilder().setPing(Ping.getDefaultInstance());
+    }
+
+    private void refuse(SnapshotChunk chunk, String why, Consumer<Message.Builder> reply) {
+        Transfer transfer = transfers.remove(chunk.getTransfer());
+        if (transfer != null) {
+            transfer.rows.discard();
+        }
+        Failure hints = table.notHere(Wire.span(chunk.getRecord().getRange()).start());
+        reply.accept(Message.newBuilder().setFailure(hints.toBuilder().setMessage(why)));
     }
 
     private @Nullable String refusal(ReplicaRecord record, boolean ifAbsent) {
@@ -169,7 +196,7 @@ final class SnapshotReceiver {
                 : index > replica.raft().commit() && !ifAbsent;
     }
 
-    private void install(ReplicaRecord record, Changes rows, Runnable saved) {
+    private void install(ReplicaRecord record, Disk.Stage rows, Runnable saved) {
         Span span = Wire.span(record.getRange());
         Replica replica = table.get(record.getRange().getId());
         for (Replica other : List.copyOf(table.overlapping(span))) {
@@ -187,8 +214,7 @@ final class SnapshotReceiver {
             replica.restore(record, state);
             lifecycle.activateOnceSaved(replica, () -> {});
         }
-        persistence.changes().addAll(rows);
         services.counters().count(SNAPSHOTS_INSTALLED);
-        persistence.checkpointSoon(saved);
+        persistence.commit(rows, saved);
     }
 }

@@ -3,30 +3,68 @@ package dev.meander.server.range;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.SnapshotChunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A range's rows and pending changes, in the pieces of a snapshot. A row is a key, two lengths, a name and a value. */
+/**
+ * A range's rows and pending changes, in the pieces of a snapshot. A row is a key, two lengths, a name and a value. It holds
+ * a few pieces at a time, and each read of {@link #unread} adds the next.
+ */
 final class SnapshotRows implements Disk.RowReader {
     private static final int HEADER_BYTES = 24;
 
+    /** A read starts with a block of each run, which should be the lesser part of its work. */
+    private static final int CHUNKS_PER_READ = 8;
+
     private final int chunkBytes;
+    private final Key end;
     private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
     private final ArrayDeque<Change> pending;
 
-    SnapshotRows(int chunkBytes, List<Change> pending) {
+    // The last row that it has taken.
+    private Key lastKey;
+    private byte @Nullable [] lastName;
+
+    private boolean allRead;
+
+    SnapshotRows(Span span, int chunkBytes, List<Change> pending) {
         this.pending = new ArrayDeque<>(pending);
         this.chunkBytes = chunkBytes;
+        this.lastKey = span.start();
+        this.end = span.end();
+    }
+
+    /** What must be read before the next piece, or null. */
+    @Nullable
+    Span unread() {
+        return chunks.isEmpty() && !allRead ? new Span(lastKey, end) : null;
+    }
+
+    @Override
+    public boolean isFull() {
+        return chunks.size() > CHUNKS_PER_READ;
+    }
+
+    @Override
+    public void end() {
+        allRead = !isFull();
     }
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
+        if (lastName != null && key.equals(lastKey) && Arrays.compareUnsigned(name, lastName) <= 0) {
+            return;
+        }
+        lastKey = key;
+        lastName = name;
         int size = HEADER_BYTES + name.length + value.length;
         if (chunks.isEmpty() || chunks.getLast().remaining() < size) {
             chunks.add(ByteBuffer.allocate(Math.max(size, chunkBytes)));
@@ -56,7 +94,8 @@ final class SnapshotRows implements Disk.RowReader {
         return chunk.getPendingCount() == 0 ? null : chunk.build();
     }
 
-    static void unpack(ByteString chunk, Changes changes) {
+    static Changes unpack(ByteString chunk) {
+        Changes changes = new Changes();
         ByteBuffer rows = chunk.asReadOnlyByteBuffer();
         while (rows.hasRemaining()) {
             Key key = new Key(rows.getLong(), rows.getLong());
@@ -65,5 +104,6 @@ final class SnapshotRows implements Disk.RowReader {
             rows.get(name).get(value);
             changes.putRow(key, name, value);
         }
+        return changes;
     }
 }

@@ -1,11 +1,14 @@
 package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.SNAPSHOTS_SENT;
+import static java.util.Objects.requireNonNull;
 
+import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
+import dev.meander.storage.Disk;
 import dev.meander.wire.Message;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeMeta;
@@ -14,11 +17,12 @@ import dev.meander.wire.SnapshotChunk;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Streams copies of ranges to replicas that the log cannot bring up to date, a few at a time and at a bounded rate. */
 final class SnapshotSender {
     private static final int MAX_TRANSFERS = 8;
-    /** A copy is held in memory while it travels, so beyond two at once they must be small, as those of a surge are. */
+    /** They share one rate, so beyond two at once they must be small, as those of a surge are. */
     private static final long SMALL_COPIES_BYTES = 16 << 20;
 
     private static final long CHUNK_TIMEOUT_NANOS = 3_000_000_000L;
@@ -29,7 +33,6 @@ final class SnapshotSender {
 
     private final Services services;
     private final Persistence persistence;
-    private final Residency residency;
 
     /** Queued, in transfer, or resting after one. */
     private final Set<Target> busy = new HashSet<>();
@@ -42,7 +45,6 @@ final class SnapshotSender {
     SnapshotSender(Services services, Persistence persistence, Residency residency) {
         this.services = services;
         this.persistence = persistence;
-        this.residency = residency;
     }
 
     void send(Replica replica, long member) {
@@ -73,30 +75,22 @@ final class SnapshotSender {
         final long id = services.loop().random().nextLong();
         final long bytes;
         int number;
-        long reservedBytes;
+        final Span span;
+
+        Disk.@Nullable View view;
 
         Transfer(Target target) {
             this.target = target;
             this.replica = target.replica;
+            this.span = replica.span();
             this.bytes = replica.state().bytes();
         }
 
-        /**
-         * A copy that would be refused is never read. Memory is found first, since the receiver sets its own aside when
-         * it accepts, and would hold that for seconds if nothing followed.
-         */
+        /** A copy that would be refused is never read. */
         void offer() {
-            long needed = Residency.estimate(replica.state().meta());
-            if (!residency.reserve(needed)) {
-                end();
-                return;
-            }
-            reservedBytes = needed;
             call(
                     SnapshotChunk.newBuilder()
-                            .setRecord(header().setMeta(RangeMeta.newBuilder()
-                                    .setItems(replica.state().items())
-                                    .setBytes(bytes)))
+                            .setRecord(header())
                             .setIfAbsent(!replica.raft().needsSnapshot(target.member)),
                     CHUNK_TIMEOUT_NANOS,
                     this::read);
@@ -113,7 +107,7 @@ final class SnapshotSender {
         }
 
         void read() {
-            if (replica.status != Replica.Status.ACTIVE) {
+            if (replica.status != Replica.Status.ACTIVE || !replica.span().equals(span)) {
                 end();
                 return;
             }
@@ -122,14 +116,16 @@ final class SnapshotSender {
                     header().setMeta(meta.toBuilder().clearPending()).build();
             replica.logKeeper.pin(target.member, replica.applied());
             int chunkBytes = (int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES);
-            persistence.read(
-                    replica,
-                    new SnapshotRows(chunkBytes, meta.getPendingList()),
-                    rows -> sendNext(record, rows),
-                    this::end);
+            view = persistence.view(replica);
+            sendNext(record, new SnapshotRows(span, chunkBytes, meta.getPendingList()));
         }
 
         void sendNext(ReplicaRecord record, SnapshotRows rows) {
+            Span unread = rows.unread();
+            if (unread != null) {
+                requireNonNull(view).read(unread, rows, _ -> sendNext(record, rows), this::end);
+                return;
+            }
             SnapshotChunk chunk = rows.nextChunk();
             if (chunk == null) {
                 call(SnapshotChunk.newBuilder().setRecord(record), INSTALL_TIMEOUT_NANOS, () -> installed(record));
@@ -175,7 +171,9 @@ final class SnapshotSender {
 
         void end() {
             transfers--;
-            residency.release(reservedBytes);
+            if (view != null) {
+                view.close();
+            }
             transferBytes -= bytes;
             services.loop().schedule(RETRY_NANOS, () -> busy.remove(target));
             services.loop().execute(SnapshotSender.this::startTransfers);
