@@ -10,11 +10,24 @@ import org.jspecify.annotations.Nullable;
 /** A running system that holds the data, and one way of talking to it. */
 interface Contender {
     /** A circle of one layer; {@code limit} is 0, or asks for the nearest so many. Above 0, {@code battery} is the least that an item of the fleet must have. */
-    record Ask(String layer, Position centre, double radiusMeters, int limit, int battery) {
+    record Ask(
+            String layer,
+            Position centre,
+            double radiusMeters,
+            int limit,
+            int battery,
+            @Nullable PageEnd after) {
+        Ask(String layer, Position centre, double radiusMeters, int limit, int battery) {
+            this(layer, centre, radiusMeters, limit, battery, null);
+        }
+
         Ask(String layer, Position centre, double radiusMeters, int limit) {
             this(layer, centre, radiusMeters, limit, 0);
         }
     }
+
+    /** Where the page before has ended. Only Meander has pages. */
+    record PageEnd(String cursor, double meters) {}
 
     /** An item at a position: a row of an answer, or where a move takes it. The value is empty unless values are compared. */
     record Spot(String id, double lat, double lon, String value) {

@@ -76,6 +76,16 @@ final class Meander implements Contender {
         return new Line(clients.get(opened++ % clients.size()).async(), places);
     }
 
+    /** The same question, for what comes after so many of the nearest items. */
+    Ask skipping(Ask ask, int items) {
+        Answer passed = new Line(clients.getFirst().async(), places)
+                .send(new Ask(ask.layer(), ask.centre(), ask.radiusMeters(), items))
+                .join();
+        PageEnd end =
+                new PageEnd(passed.next().orElseThrow(), passed.hits().getLast().distanceMeters());
+        return new Ask(ask.layer(), ask.centre(), ask.radiusMeters(), ask.limit(), 0, end);
+    }
+
     private static Write put(String layer, Move move) {
         Spot to = move.to();
         if (move.value() == null) {
@@ -127,7 +137,9 @@ final class Meander implements Contender {
                     .withoutFields();
             search = places.hasValues(ask.layer()) ? search : search.withoutValues();
             search = ask.battery() > 0 ? search.where("battery", ">=", ask.battery()) : search;
-            return client.search(ask.limit() > 0 ? search.nearest(ask.limit()) : search);
+            search = ask.limit() > 0 ? search.nearest(ask.limit()) : search;
+            return client.search(
+                    ask.after() == null ? search : search.after(ask.after().cursor()));
         }
     }
 }

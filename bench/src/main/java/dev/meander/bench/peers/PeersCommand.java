@@ -2,6 +2,7 @@ package dev.meander.bench.peers;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import dev.meander.bench.Output;
 import dev.meander.bench.peers.Contender.Ask;
 import dev.meander.bench.peers.Trial.Timing;
@@ -15,9 +16,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -158,7 +162,22 @@ public final class PeersCommand implements Callable<Integer> {
                     .filter(contender -> !(contender instanceof Redis))
                     .forEach(contender -> entries.add(new Entry(filtered, contender)));
         }
+        entries.add(new Entry(page(1, places, meander), meander));
+        entries.add(new Entry(page(50, places, meander), meander));
         return entries;
+    }
+
+    /** Pages of 10, round so many centres that their rows do not stay in the processor's caches. */
+    private static Trial page(int number, Places places, Meander meander) {
+        Supplier<List<Ask>> asks = Suppliers.memoize(() -> IntStream.range(0, (int) (places.world.items() / 100))
+                .mapToObj(i -> new Ask(Places.MAIN, places.centre(new SplittableRandom(i)), 1_000_000, NEAREST / 2))
+                .map(ask -> number == 1 ? ask : meander.skipping(ask, (number - 1) * ask.limit()))
+                .toList());
+        return new Trial(
+                "page-" + number,
+                Trial.PIPELINES,
+                QUERY_DEPTH,
+                random -> asks.get().get(random.nextInt(asks.get().size())));
     }
 
     private static Trial nearest(String name, Places places, String layer, double radius) {

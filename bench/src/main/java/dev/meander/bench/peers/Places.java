@@ -115,6 +115,9 @@ final class Places {
         Map<String, Spot> truth = new HashMap<>();
         within(new Ask(ask.layer(), ask.centre(), rim + 2 * tolerance, 0, ask.battery()))
                 .forEach(spot -> truth.put(spot.id(), spot));
+        truth.values()
+                .removeIf(spot ->
+                        ask.after() != null && meters(ask, spot) <= ask.after().meters());
         for (Spot found : answer) {
             Spot real = truth.remove(found.id());
             if (real == null || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
