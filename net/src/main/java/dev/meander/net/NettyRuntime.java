@@ -20,8 +20,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The real clock and real sockets, on one thread. The thread is a daemon: it does not keep a process alive. */
@@ -147,6 +150,16 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     @Override
     public void runTogether(List<Runnable> tasks) {
         helpers.run(tasks);
+    }
+
+    /** Such work is rare, so each gets a thread of its own. Whatever it throws is thrown on the loop. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // join() throws the failure.
+    public <T> void compute(Supplier<T> work, Consumer<T> then) {
+        ThreadFactory threads = new DefaultThreadFactory("compute", true);
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(
+                work, task -> threads.newThread(task).start());
+        result.whenComplete((value, failure) -> execute(() -> then.accept(result.join())));
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +89,16 @@ class NettyRuntimeTest {
         server.close();
         assertThat(next(client.received)).isEqualTo(Samples.rows(1, 100));
         client.runtime.listen("127.0.0.1:" + port, client);
+    }
+
+    @Test
+    void theLoopGoesOnBesideLongWorkAndThenGetsItsResult() throws Exception {
+        CompletableFuture<String> fromTheLoop = new CompletableFuture<>();
+        CompletableFuture<String> result = new CompletableFuture<>();
+        client.run(() -> client.runtime.compute(
+                fromTheLoop::join, value -> result.complete(value + " " + client.runtime.inLoop())));
+        client.run(() -> fromTheLoop.complete("done"));
+        assertThat(result.get()).isEqualTo("done true");
     }
 
     @Test

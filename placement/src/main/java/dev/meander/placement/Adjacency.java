@@ -57,15 +57,14 @@ final class Adjacency {
         return links.get(piece.index);
     }
 
-    /** Returns the estimated cost in microseconds. */
-    double connect(Piece piece, Adjacency earlier) {
+    void connect(Piece piece, Adjacency earlier) {
         int from = piece.index;
         boolean tiny = piece.span.end().cell() - piece.span.start().cell() < TINY_CELLS;
         if (from + 1 < starts.length) {
             link(from, from + 1, tiny ? ALONG_CURVE_TINY : ALONG_CURVE);
         }
         if (piece.kind != RangeKind.GROUND) {
-            return 0.1;
+            return;
         }
         long[] known = earlier.probes.get(piece.span);
         long[] cells = known == null ? Probes.around(piece.span) : known;
@@ -89,7 +88,6 @@ final class Adjacency {
                 link(from, reached[slot], shares[slot]);
             }
         }
-        return known == null ? 20 : 5;
     }
 
     private void link(int from, int to, double share) {

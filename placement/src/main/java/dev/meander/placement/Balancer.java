@@ -70,13 +70,12 @@ final class Balancer {
                 - score.imbalance(site, -0.01 * territories.unit(), -0.01 * site.calmWork, -0.01 * site.surgeWork);
     }
 
-    /** Returns the estimated cost in microseconds. */
-    double takeTurn(Site giver) {
+    void takeTurn(Site giver) {
         List<Piece> mine = territories.heldBy(giver).stream()
                 .filter(piece -> !piece.pinned && isMovable(piece))
                 .toList();
         if (mine.isEmpty()) {
-            return 1;
+            return;
         }
         for (int i = 0; i < mine.size(); i++) {
             slots[mine.get(i).index] = i;
@@ -92,7 +91,6 @@ final class Balancer {
             turns.add(giver);
             turns.add(turn.receiver);
         }
-        return 5 + mine.size() * 5 + sites.all.size() * 0.05;
     }
 
     private static boolean isMovable(Piece piece) {

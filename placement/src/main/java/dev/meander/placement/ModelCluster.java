@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -190,9 +191,10 @@ public final class ModelCluster {
         return plan;
     }
 
-    /** The next round, for a caller that wants to time its slices. */
-    public Planner nextRound() {
-        return new Planner(state(), policy, memory);
+    /** The next round, for a caller that wants to time it. Its orders are not carried out. */
+    public Supplier<Plan> nextRound() {
+        ClusterState state = state();
+        return () -> Planner.plan(state, policy, memory);
     }
 
     private ClusterState state() {

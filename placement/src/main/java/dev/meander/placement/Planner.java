@@ -1,6 +1,5 @@
 package dev.meander.placement;
 
-import com.google.common.base.Suppliers;
 import dev.meander.geo.Key;
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.protocol.RangeKind;
@@ -11,17 +10,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /**
  * One round of planning: a pure function from a cluster's state and the last round's {@link Memory} to a {@link Plan}.
- * It first decides where every range should be, then orders as many steps that way as the servers can take. An event
- * loop runs it a slice at a time.
+ * It first decides where every range should be, then orders as many steps that way as the servers can take. It
+ * changes none of its input, so any thread may run it.
  */
 public final class Planner {
-    /** A slice that an event loop can afford. */
-    public static final double SLICE_MICROS = 1500;
-
     /** Ground is balanced in full ranges, and homes in shares of all names. */
     private static final double LEAST_GROUND_UNIT = 1.5;
 
@@ -49,15 +44,13 @@ public final class Planner {
     private final Territories control;
     private final List<Piece> pieces = new ArrayList<>();
     private final Orders orders = new Orders();
-    private final Steps steps;
     private final NavigableMap<Key, Memory.Goal> goals = new TreeMap<>();
     private final Set<RangeKind> dealing = EnumSet.noneOf(RangeKind.class);
     private Adjacency groundLinks;
     private boolean tiled = true;
     private boolean reshaping;
-    private int unsettled;
 
-    public Planner(ClusterState state, Policy policy, Memory memory) {
+    private Planner(ClusterState state, Policy policy, Memory memory) {
         this.state = state;
         this.policy = policy;
         this.memory = memory;
@@ -69,9 +62,14 @@ public final class Planner {
         control = new Territories(sites, 1);
         groundLinks = memory.ground;
         dealing.addAll(memory.dealing);
-        steps = new Steps(0.03 * state.ranges().size());
+    }
 
-        steps.each(state::ranges, 1.5, this::take);
+    public static Plan plan(ClusterState state, Policy policy, Memory memory) {
+        return new Planner(state, policy, memory).run();
+    }
+
+    private Plan run() {
+        state.ranges().forEach(this::take);
         List.of(control, homes, ground).forEach(this::repair);
         if (state.complete()) {
             weighTraffic();
@@ -79,31 +77,18 @@ public final class Planner {
             arrange(ground, RangeKind.GROUND);
         }
         Moves moves = new Moves(sites, orders);
-        steps.each(() -> pieces, 0.3, piece -> {
-            moves.note(piece);
-            remember(piece);
-        });
-        steps.each(moves::queue, 1, moves::start);
+        pieces.forEach(moves::note);
+        pieces.forEach(this::remember);
+        moves.queue().forEach(moves::start);
         if (state.complete()) {
             List.of(homes, ground).forEach(this::balanceLeaders);
         }
-        steps.each(() -> pieces, 0.1, piece -> unsettled += piece.busy || !piece.arrived() ? 1 : 0);
+        return result();
     }
 
-    /** The whole round at once. */
-    public static Plan plan(ClusterState state, Policy policy, Memory memory) {
-        Planner planner = new Planner(state, policy, memory);
-        planner.advance(Double.POSITIVE_INFINITY);
-        return planner.result();
-    }
-
-    /** Works for roughly this long. True once the round is over. */
-    public boolean advance(double budgetMicros) {
-        return steps.advance(budgetMicros);
-    }
-
-    /** Only once the round is over. */
-    public Plan result() {
+    private Plan result() {
+        long unsettled =
+                pieces.stream().filter(piece -> piece.busy || !piece.arrived()).count();
         boolean shaped = state.complete() && state.steady() && sameServers && !reshaping;
         int quietRounds = inARow(memory.quietRounds, shaped && unsettled == 0);
         int calmRounds = inARow(
@@ -156,12 +141,12 @@ public final class Planner {
     }
 
     private void repair(Territories territories) {
-        steps.eachCosting(() -> territories.pieces, new Repair(sites, policy, territories)::mend);
+        territories.pieces.forEach(new Repair(sites, policy, territories)::mend);
     }
 
     private void weighTraffic() {
-        steps.each(() -> homes.pieces, 0.3, piece -> homes.weigh(piece, Double.POSITIVE_INFINITY));
-        steps.each(() -> ground.pieces, 0.3, piece -> {
+        homes.pieces.forEach(piece -> homes.weigh(piece, Double.POSITIVE_INFINITY));
+        for (Piece piece : ground.pieces) {
             double explained = Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit());
             ground.weigh(piece, explained * sites.workUnit());
             int ways = Splits.waysForSurge(piece, sites, policy);
@@ -172,46 +157,43 @@ public final class Planner {
             // Moving it whole would only move the problem, and hold up the split.
             piece.pinned |= ways > 1;
             reshaping |= piece.surgeWork > 0 && piece.isNew();
-        });
+        }
     }
 
     /** Cuts the ranges of one kind and sets their goals. */
     private void arrange(Territories territories, RangeKind kind) {
-        Supplier<Splits> splits =
-                Suppliers.memoize(() -> new Splits(sites.staying.size(), homes.pieces, state.forecast()));
+        Splits splits = new Splits(sites.staying.size(), homes.pieces, state.forecast());
         Chain chain = new Chain(sites, territories, kind);
         Dealer dealer = new Dealer(territories, chain, dealing.remove(kind));
-        steps.each(() -> territories.pieces, 0.3, piece -> {
-            if (splits.get().coarse(piece).length > 0) {
-                dealer.uncut.add(piece);
-            }
-        });
-        steps.once(() -> {
-            dealer.decide(tiled, state.steady());
-            if (dealer.isDealing()) {
-                dealing.add(kind);
-                reshaping = true;
-            }
-        });
-        steps.each(dealer::toPlace, 1, chain::place);
-        steps.eachCosting(dealer::toPlace, new Repair(sites, policy, territories)::mend);
-        steps.each(() -> dealer.uncut, 5, piece -> {
+        territories.pieces.stream()
+                .filter(piece -> splits.coarse(piece).length > 0)
+                .forEach(dealer.uncut::add);
+        dealer.decide(tiled, state.steady());
+        if (dealer.isDealing()) {
+            dealing.add(kind);
+            reshaping = true;
+        }
+        dealer.toPlace().forEach(chain::place);
+        dealer.toPlace().forEach(new Repair(sites, policy, territories)::mend);
+        for (Piece piece : dealer.uncut) {
             if (dealer.mayCut(piece)) {
-                split(piece, splits.get().coarse(piece), chain.isLong() ? Chain.WAYS : Splits.MAX_WAYS);
+                split(piece, splits.coarse(piece), chain.isLong() ? Chain.WAYS : Splits.MAX_WAYS);
             }
-        });
+        }
         if (kind == RangeKind.GROUND) {
             Merges merges = new Merges(sites, ground, policy, orders);
-            steps.each(dealer::toBalance, 0.05, merges::note);
-            steps.each(dealer::toBalance, 0.2, merges::consider);
-            steps.once(merges::finish);
+            dealer.toBalance().forEach(merges::note);
+            dealer.toBalance().forEach(merges::consider);
+            merges.finish();
         }
-        balance(territories, kind, dealer::toBalance);
-        steps.each(() -> state.forecast() == null ? List.of() : dealer.toCutFinely(), 0.5, piece -> {
-            if (piece.arrived()) {
-                split(piece, splits.get().fine(piece), Splits.MAX_WAYS);
+        balance(territories, kind, dealer.toBalance());
+        if (state.forecast() != null) {
+            for (Piece piece : dealer.toCutFinely()) {
+                if (piece.arrived()) {
+                    split(piece, splits.fine(piece), Splits.MAX_WAYS);
+                }
             }
-        });
+        }
     }
 
     /** Orders the split if the piece can take one now. */
@@ -230,35 +212,33 @@ public final class Planner {
         }
     }
 
-    private void balance(Territories territories, RangeKind kind, Supplier<List<Piece>> toBalance) {
+    private void balance(Territories territories, RangeKind kind, List<Piece> toBalance) {
         boolean worthwhile = sites.staying.size() > Policy.COPIES && state.steady();
         if (!worthwhile) {
             return;
         }
-        Supplier<Adjacency> links = Suppliers.memoize(
-                () -> memory.ground.fits(territories.pieces) ? memory.ground : new Adjacency(territories.pieces));
-        steps.eachCosting(
-                () -> links.get() == memory.ground ? List.of() : territories.pieces,
-                piece -> links.get().connect(piece, memory.ground));
-        if (kind == RangeKind.GROUND) {
-            steps.once(() -> groundLinks = links.get());
+        boolean known = memory.ground.fits(territories.pieces);
+        Adjacency links = known ? memory.ground : new Adjacency(territories.pieces);
+        if (!known) {
+            territories.pieces.forEach(piece -> links.connect(piece, memory.ground));
         }
-        Supplier<Balancer> balancer = Suppliers.memoize(
-                () -> new Balancer(sites, territories, links.get(), new Score(sites, territories, kind)));
-        steps.eachCosting(
-                () -> toBalance.get().isEmpty()
-                        ? List.of()
-                        : balancer.get().turns(memory.round, sameServers ? memory.quietRounds : 0),
-                site -> balancer.get().takeTurn(site));
+        if (kind == RangeKind.GROUND) {
+            groundLinks = links;
+        }
+        if (!toBalance.isEmpty()) {
+            Balancer balancer = new Balancer(sites, territories, links, new Score(sites, territories, kind));
+            List<Site> turns = balancer.turns(memory.round, sameServers ? memory.quietRounds : 0);
+            // A turn that finds something adds more turns.
+            for (int i = 0; i < turns.size(); i++) {
+                balancer.takeTurn(turns.get(i));
+            }
+        }
     }
 
     private void balanceLeaders(Territories territories) {
-        Supplier<Leaders> leaders = Suppliers.memoize(() -> new Leaders(sites, territories, orders));
-        steps.each(() -> territories.pieces, 0.2, piece -> leaders.get().note(piece));
-        steps.each(
-                () -> leaders.get().givers(),
-                10 + sites.all.size() * 0.1,
-                site -> leaders.get().relieve(site));
+        Leaders leaders = new Leaders(sites, territories, orders);
+        territories.pieces.forEach(leaders::note);
+        leaders.givers().forEach(leaders::relieve);
     }
 
     private void remember(Piece piece) {

@@ -15,7 +15,6 @@ final class Repair {
     private final Sites sites;
     private final Policy policy;
     private final Territories territories;
-    private final int accepting;
     /** Summed over a group's three servers: what too few zones or machines force on it. */
     private final int leastCrowding;
 
@@ -23,7 +22,6 @@ final class Repair {
         this.sites = sites;
         this.policy = policy;
         this.territories = territories;
-        accepting = sites.acceptingByZone.stream().mapToInt(List::size).sum();
         leastCrowding = 2
                 * (Site.ZONE_CROWDING * pairsSharing(sites.acceptingByZone.size())
                         + pairsSharing(sites.acceptingMachines));
@@ -34,10 +32,9 @@ final class Repair {
         return places <= 1 ? 3 : places == 2 ? 1 : 0;
     }
 
-    /** Returns the estimated cost in microseconds. */
-    double mend(Piece piece) {
+    void mend(Piece piece) {
         if (isSound(piece)) {
-            return 0.1;
+            return;
         }
         for (Site site : List.copyOf(piece.goal)) {
             if (!site.keeps(piece.kind)) {
@@ -55,7 +52,6 @@ final class Repair {
             territories.give(piece, best);
         }
         spread(piece);
-        return 1 + accepting * 0.03;
     }
 
     private boolean isSound(Piece piece) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -543,19 +544,10 @@ class PlannerTest {
     }
 
     @Test
-    void slicingARoundDoesNotChangeItsPlan() {
+    void aRoundChangesNoneOfItsInput() {
         ModelCluster cluster = grown("abc".repeat(4));
         cluster.addServer("a");
-        Planner whole = cluster.nextRound();
-        whole.advance(Double.POSITIVE_INFINITY);
-        Planner sliced = cluster.nextRound();
-        int slices = 1;
-        while (!sliced.advance(1)) {
-            slices++;
-        }
-        assertThat(slices).isGreaterThan(100);
-        assertThat(sliced.result().orders())
-                .isNotEmpty()
-                .isEqualTo(whole.result().orders());
+        Supplier<Plan> round = cluster.nextRound();
+        assertThat(round.get().orders()).isNotEmpty().isEqualTo(round.get().orders());
     }
 }

@@ -2,7 +2,9 @@ package dev.meander.protocol;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -54,6 +56,15 @@ public interface Loop extends Executor {
     /** From the loop only. Runs the tasks, on several threads if it has them, and returns when all have ended. */
     default void runTogether(List<Runnable> tasks) {
         tasks.forEach(Runnable::run);
+    }
+
+    /**
+     * From the loop only. Does long work on another thread, if it has one, and gives the result to a later task here. The
+     * work must read nothing that the loop changes.
+     */
+    default <T> void compute(Supplier<T> work, Consumer<T> then) {
+        T result = work.get();
+        execute(() -> then.accept(result));
     }
 
     void schedule(long delayNanos, Runnable task);

@@ -4,7 +4,7 @@ import dev.meander.bench.placement.Arrangement.Seat;
 import dev.meander.geo.Span;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.ModelCluster;
-import dev.meander.placement.Planner;
+import dev.meander.placement.Plan;
 import dev.meander.placement.Policy;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.RangeLoad;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,7 +53,7 @@ public final class PlacementCommand implements Callable<Integer> {
      */
     record Row(String placement, List<Reach> servers, double fullest, double busiest, double copied, double doubled) {}
 
-    record Result(int ranges, List<Row> rows, double roundMs, double longestSliceMs) {}
+    record Result(int ranges, List<Row> rows, double roundMs) {}
 
     @Option(names = "--world", description = "GLOBAL has 600 cities, NATIONAL 30.")
     private Population.World world = Population.World.GLOBAL;
@@ -208,15 +209,10 @@ public final class PlacementCommand implements Callable<Integer> {
     }
 
     private static Result timed(ModelCluster cluster, List<Row> rows) {
-        Planner planner = cluster.nextRound();
+        Supplier<Plan> round = cluster.nextRound();
         long start = System.nanoTime();
-        long longest = 0;
-        for (boolean done = false; !done; ) {
-            long sliceStart = System.nanoTime();
-            done = planner.advance(Planner.SLICE_MICROS);
-            longest = Math.max(longest, System.nanoTime() - sliceStart);
-        }
-        return new Result(cluster.ranges(Span.ALL).size(), rows, (System.nanoTime() - start) / 1e6, longest / 1e6);
+        var _ = round.get();
+        return new Result(cluster.ranges(Span.ALL).size(), rows, (System.nanoTime() - start) / 1e6);
     }
 
     private void print(Result result) {
@@ -238,8 +234,6 @@ public final class PlacementCommand implements Callable<Integer> {
                     " | %.2f | %.2f | %.1f%% | %.1f%% |%n",
                     row.fullest, row.busiest, 100 * row.copied, 100 * row.doubled);
         }
-        out.printf(
-                "%n%,d ranges. One round of planning takes %.0f ms, in slices of at most %.1f ms.%n",
-                result.ranges, result.roundMs, result.longestSliceMs);
+        out.printf("%n%,d ranges. One round of planning takes %.0f ms.%n", result.ranges, result.roundMs);
     }
 }

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the planner round after round, in slices that leave the loop to queries, and sends out its orders. */
+/** Runs the planner round after round, beside the loop, and sends out its orders. */
 final class Planning {
     private static final long BUSY_REST = 100 * Timing.MILLI;
     private static final long SETTLED_REST = 400 * Timing.MILLI;
@@ -116,22 +116,17 @@ final class Planning {
                 view.sized() && (view.tiled() || now - startNanos > Timing.silence(host.map())),
                 now - roster.changedNanos() > 2 * Timing.report(host.map()),
                 bulkImport == null ? null : bulkImport.forecast);
-        advance(new Planner(state, policy.withSlowest(ledger.headroom.slowest()), memory), 1);
-    }
-
-    private void advance(Planner planner, int slices) {
-        if (!host.leadsControl()) {
-            running = false;
-        } else if (planner.advance(slices * Planner.SLICE_MICROS)) {
-            finish(planner.result());
-        } else {
-            Slices.pause(host.loop(), owed -> advance(planner, owed));
-        }
+        Policy current = policy.withSlowest(ledger.headroom.slowest());
+        Memory last = memory;
+        host.loop().compute(() -> Planner.plan(state, current, last), this::finish);
     }
 
     private void finish(Plan plan) {
         long now = host.loop().nanos();
         running = false;
+        if (!host.leadsControl()) {
+            return;
+        }
         memory = plan.memory();
         settled = plan.settled();
         nearlySettled = plan.nearlySettled();

@@ -18,7 +18,7 @@ final class Slices {
     }
 
     /** Tells {@code next} how many slices to take: more than one if a crowded loop has made the pause last longer. */
-    static void pause(Loop loop, IntConsumer next) {
+    private static void pause(Loop loop, IntConsumer next) {
         long start = loop.nanos();
         loop.schedule(PAUSE_NANOS, () -> next.accept(Math.clamp((loop.nanos() - start) / PAUSE_NANOS, 1, MAX_OWED)));
     }

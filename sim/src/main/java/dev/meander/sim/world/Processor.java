@@ -63,7 +63,11 @@ public final class Processor {
     }
 
     void chargeTask(long realNanos) {
-        spend((long) (slowness * realNanos));
+        spend(slowed(realNanos));
+    }
+
+    long slowed(long realNanos) {
+        return (long) (slowness * realNanos);
     }
 
     private void spend(long nanos) {

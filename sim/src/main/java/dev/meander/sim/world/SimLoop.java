@@ -9,7 +9,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One process, from its start to its death. */
@@ -106,6 +108,19 @@ public final class SimLoop implements Loop {
     @Override
     public void schedule(long delayNanos, Runnable task) {
         runAfter(world.now() - computer.missedNanos() + Math.max(turnNanos, computer.trueDuration(delayNanos)), task);
+    }
+
+    /** The loop goes on meanwhile, so that the result may be out of date when it comes. */
+    @Override
+    public <T> void compute(Supplier<T> work, Consumer<T> then) {
+        world.after(0, () -> {
+            long before = computer.metered ? THREADS.getCurrentThreadCpuTime() : 0;
+            T result = work.get();
+            long spent = computer.metered ? THREADS.getCurrentThreadCpuTime() - before : 0;
+            computer.cpuNanos += spent;
+            long takes = world.between(100 * MICROS, 20 * MILLIS) + computer.processor.slowed(spent);
+            at(world.now() + takes, () -> then.accept(result));
+        });
     }
 
     /** A timer stands still with its clock, so it is due once the machine has been awake for so long in all. */
