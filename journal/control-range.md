@@ -15,8 +15,11 @@ splits, moves and elections through one Raft log, and still be behind the ranges
   whole map each round, because positions belong to one feed. With random peers alone, about e^-3 = 5% of the servers
   have nobody pulling from them; the ring closes that gap.
 - **Orders name the generation that they were planned for.** Otherwise a repeated "remove one" removes two.
-- **Planning runs in slices on the loop**, by estimated cost and not by a clock, so the simulator stays deterministic.
-  So do the listing of ranges, `status` and the sending of orders.
+- **Planning runs on a thread beside the loop** (`Loop.compute`). It first ran on the loop, in slices of estimated cost so that the simulator stayed
+  deterministic. That needed a cost for every step, and a round took nearly four times its work, since the loop rested 4 ms after each 1.5. The planner's input
+  was immutable already, so the simulator computes a plan at once and delivers it up to 20 ms later. `bench placement --servers 60` gives the same table as before.
+- **Five replicas from 128 servers on.** Among hundreds, two servers down at once is ordinary, and without the control range nothing is repaired.
+- **The listing of ranges, `status` and the sending of orders** read what the loop changes, so they stay on it, in slices.
 - **The expected import is logged**, as its sorted sample: 1.6 MB at most, and gone when the import ends. It first lived in
   the leader's memory, and a run on 148 machines lost it with the leader. Having the client send it again was set aside:
   the client stops asking once it loads, and the empty ranges must not merge for the whole import.

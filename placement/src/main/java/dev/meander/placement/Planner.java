@@ -70,7 +70,9 @@ public final class Planner {
 
     private Plan run() {
         state.ranges().forEach(this::take);
-        List.of(control, homes, ground).forEach(this::repair);
+        repair(control, sites.controlCopies);
+        repair(homes, Policy.COPIES);
+        repair(ground, Policy.COPIES);
         if (state.complete()) {
             weighTraffic();
             arrange(homes, RangeKind.HOME);
@@ -140,8 +142,8 @@ public final class Planner {
         }
     }
 
-    private void repair(Territories territories) {
-        territories.pieces.forEach(new Repair(sites, policy, territories)::mend);
+    private void repair(Territories territories, int copies) {
+        territories.pieces.forEach(new Repair(sites, policy, territories, copies)::mend);
     }
 
     private void weighTraffic() {
@@ -174,7 +176,7 @@ public final class Planner {
             reshaping = true;
         }
         dealer.toPlace().forEach(chain::place);
-        dealer.toPlace().forEach(new Repair(sites, policy, territories)::mend);
+        dealer.toPlace().forEach(new Repair(sites, policy, territories, Policy.COPIES)::mend);
         for (Piece piece : dealer.uncut) {
             if (dealer.mayCut(piece)) {
                 split(piece, splits.coarse(piece), chain.isLong() ? Chain.WAYS : Splits.MAX_WAYS);

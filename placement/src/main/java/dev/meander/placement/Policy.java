@@ -23,6 +23,9 @@ public record Policy(
         long mergeMillis) {
     public static final int COPIES = 3;
 
+    /** Of the control range in a large cluster, where two servers are often down at once. */
+    static final int LARGE_CONTROL_COPIES = 5;
+
     /** A range above this heat is not cold. */
     public static final double WARM = 0.3;
 

@@ -2,9 +2,10 @@ package dev.meander.placement;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Gives every range a goal of three servers that stay, in as many zones as there are, and then on as many machines. */
+/** Gives every range a goal of so many servers that stay, in as many zones as there are, and then on as many machines. */
 final class Repair {
     /** How much fuller a server may be, in mean servers, and still be chosen because it holds the range before. */
     private static final double NEIGHBOUR_BONUS = 0.25;
@@ -15,10 +16,12 @@ final class Repair {
     private final Sites sites;
     private final Policy policy;
     private final Territories territories;
-    /** Summed over a group's three servers: what too few zones or machines force on it. */
+    private final int copies;
+    /** Summed over a group's servers: what too few zones or machines force on it. */
     private final int leastCrowding;
 
-    Repair(Sites sites, Policy policy, Territories territories) {
+    Repair(Sites sites, Policy policy, Territories territories, int copies) {
+        this.copies = copies;
         this.sites = sites;
         this.policy = policy;
         this.territories = territories;
@@ -27,9 +30,12 @@ final class Repair {
                         + pairsSharing(sites.acceptingMachines));
     }
 
-    /** Of three servers that are spread over so many places. */
-    private static int pairsSharing(int places) {
-        return places <= 1 ? 3 : places == 2 ? 1 : 0;
+    /** Of a group's servers, when they are spread evenly over so many places. */
+    private int pairsSharing(int places) {
+        // Dealt out in turn, each shares with those of the earlier rounds.
+        return IntStream.range(0, copies)
+                .map(dealt -> dealt / Math.max(1, places))
+                .sum();
     }
 
     void mend(Piece piece) {
@@ -41,10 +47,10 @@ final class Repair {
                 replace(piece, site);
             }
         }
-        while (piece.goal.size() > Policy.COPIES) {
+        while (piece.goal.size() > copies) {
             territories.take(piece, byCrowding(piece).getFirst());
         }
-        while (piece.goal.size() < Policy.COPIES) {
+        while (piece.goal.size() < copies) {
             Site best = best(piece);
             if (best == null) {
                 break;
@@ -64,7 +70,7 @@ final class Repair {
             }
             crowding += site.crowding(group, site);
         }
-        return group.size() == Policy.COPIES && crowding <= leastCrowding;
+        return group.size() == copies && crowding <= leastCrowding;
     }
 
     private void replace(Piece piece, Site old) {

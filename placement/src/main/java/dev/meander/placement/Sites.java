@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /** The servers of one round: what each may be used for, and its fair share. */
 final class Sites {
-    /** From this size on, reports and planning are a job of their own, and three servers are a small price. */
+    /** From this size on, reports and planning are a job of their own, and a few servers are a small price. */
     private static final int LEAST_TO_RESERVE = 128;
     /** A smaller zone needs all its servers for its copy. */
     private static final int LEAST_ZONE_TO_RESERVE = 16;
@@ -33,6 +33,8 @@ final class Sites {
     /** The machines that those run on. */
     final int acceptingMachines;
 
+    final int controlCopies;
+
     /** Of all ranges lately. */
     Traffic recent = Traffic.NONE;
 
@@ -43,7 +45,9 @@ final class Sites {
 
     Sites(ClusterState cluster, Policy policy, Patience patience) {
         List<ServerState> servers = cluster.servers();
-        Set<Long> planners = listed(servers) < LEAST_TO_RESERVE ? Set.of() : controlVoters(cluster.ranges());
+        boolean large = listed(servers) >= LEAST_TO_RESERVE;
+        Set<Long> planners = large ? controlVoters(cluster.ranges()) : Set.of();
+        controlCopies = large ? Policy.LARGE_CONTROL_COPIES : Policy.COPIES;
         this.policy = policy;
         Machines machines = new Machines(servers);
         Map<String, List<ServerState>> zones = new LinkedHashMap<>();

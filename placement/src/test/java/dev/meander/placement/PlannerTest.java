@@ -1,5 +1,7 @@
 package dev.meander.placement;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Circle;
@@ -307,7 +309,13 @@ class PlannerTest {
     @Test
     void aLargeLayoutCrowdsNoServerAndDoesNotWaitForASilentOne() {
         ModelCluster cluster = started(POLICY, "abc".repeat(70));
-        silence(cluster, 5000, 100);
+        // A range with a silent voter waits for its repair, so this one is only among those that the layout would use.
+        long silent = LongStream.iterate(100, node -> node + 1)
+                .filter(node -> cluster.ranges(Span.GROUND).stream()
+                        .noneMatch(range -> range.nodes().contains(node)))
+                .findFirst()
+                .orElseThrow();
+        silence(cluster, 5000, silent);
         long items = 10 * ITEMS;
         cluster.setForecast(new Forecast(CELLS, items, 0, POLICY));
         double most = 0;
@@ -320,7 +328,7 @@ class PlannerTest {
         assertThat(ranges).isGreaterThan((int) (items / POLICY.maxItems()));
         assertThat(most).isLessThan(2.0 * Policy.COPIES * ranges / 210);
 
-        silence(cluster, 0, 100);
+        silence(cluster, 0, silent);
         cluster.settle(ROUNDS);
         cluster.setItems(items);
         assertThat(peak(items(cluster), 210)).isLessThan(1.2);
@@ -349,14 +357,18 @@ class PlannerTest {
     }
 
     @Test
-    void theControlRangeOfALargeClusterKeepsItsServersToItself() {
+    void theControlRangeOfALargeClusterKeepsFiveServersToItself() {
         ModelCluster cluster = grown("abc".repeat(44));
         Range control = cluster.ranges(Span.CONTROL).getFirst();
         for (int failures = 0; failures < 2; failures++) {
             assertThat(control.nodes())
-                    .hasSize(3)
+                    .hasSize(5)
                     .allMatch(node -> sums(cluster, Span.ALL, range -> 1).get(node) == 1);
             assertThat(zonesOf("abc".repeat(44), control)).isEqualTo(3);
+            assertThat(control.nodes().stream()
+                            .collect(groupingBy(node -> node % 3, counting()))
+                            .values())
+                    .containsExactlyInAnyOrder(2L, 2L, 1L);
             long dead = control.leader();
             silence(cluster, 31_000, dead);
             cluster.settle(ROUNDS);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowControlScenarioTest {
     @Test
-    void aLeaderThatCannotKeepUpWithItsReportsStillLeadsAndYetIsReplacedWhenItDies() {
+    void aLeaderThatCannotKeepUpWithItsReportsStillLeadsAndYetIsReplacedWhenItDiesWithAFollower() {
         Stage stage = new Stage(1, 255, Map.of());
         Machine leader = stage.leader(Key.CONTROL);
         long term = term(leader);
@@ -29,6 +29,12 @@ class SlowControlScenarioTest {
         assertThat(control).allSatisfy(machine -> assertThat(term(machine)).isEqualTo(term));
         assertThat(leader.host().leadsControl()).isTrue();
 
+        assertThat(control).hasSize(5);
+        control.stream()
+                .filter(machine -> machine != leader)
+                .findFirst()
+                .orElseThrow()
+                .stop(true);
         leader.stop(true);
         stage.cluster.await(
                 "a new leader",

@@ -3,6 +3,7 @@ package dev.meander.sim.cluster;
 import static java.util.stream.Collectors.toSet;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.cluster.Host.LocalRange;
 import dev.meander.sim.world.Violation;
@@ -14,6 +15,9 @@ import java.util.Set;
 
 /** In a cluster that is left alone, every split, merge, move and repair must come to an end. */
 public final class RestCheck {
+    /** From so many servers on, the control range has five replicas. */
+    private static final int LARGE_CLUSTER = 128;
+
     private final SimCluster cluster;
 
     public RestCheck(SimCluster cluster) {
@@ -47,7 +51,7 @@ public final class RestCheck {
         }
         List<RangeDescriptor> ranges = cluster.ranges(Span.ALL);
         for (RangeDescriptor range : ranges) {
-            if (!isSteady(range)) {
+            if (!isSteady(range, copies(range))) {
                 return Optional.of("a move or a merge is unfinished in range " + range.getId());
             }
         }
@@ -55,7 +59,7 @@ public final class RestCheck {
         List<LocalRange> replicas = cluster.machines.stream()
                 .flatMap(machine -> machine.ranges().stream())
                 .toList();
-        if (replicas.size() != ranges.size() * SimCluster.REPLICAS
+        if (replicas.size() != ranges.stream().mapToInt(this::copies).sum()
                 || !replicas.stream()
                         .allMatch(local -> current.contains(local.hint().getRange()))) {
             return Optional.of("a replica is stale, stray or missing");
@@ -67,8 +71,17 @@ public final class RestCheck {
         return led.equals(current) ? Optional.empty() : Optional.of("a range has no leader");
     }
 
+    private int copies(RangeDescriptor range) {
+        boolean large = cluster.machines.size() >= LARGE_CLUSTER;
+        return large && RangeKind.of(range) == RangeKind.CONTROL ? 5 : SimCluster.REPLICAS;
+    }
+
     static boolean isSteady(RangeDescriptor range) {
-        return Wire.replicas(range.getMembers()).size() == SimCluster.REPLICAS
+        return isSteady(range, SimCluster.REPLICAS);
+    }
+
+    private static boolean isSteady(RangeDescriptor range, int copies) {
+        return Wire.replicas(range.getMembers()).size() == copies
                 && range.getMembers().getOldVotersCount() == 0
                 && range.getJoining() == 0
                 && range.getLeaving() == 0
