@@ -48,12 +48,22 @@ final class AreaSearch {
         this.answered = answered;
     }
 
-    /** Returns false if the page filled up first. */
+    /** Returns false if the page filled up first. It also stops at the first absent keys in the area. */
     boolean run(Survey survey) {
         for (Span covered : area.covering()) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
-                if (hits.bytes() >= enoughBytes || work() >= MAX_WORK || !read(part)) {
+                if (hits.bytes() >= enoughBytes || work() >= MAX_WORK) {
                     return false;
+                }
+                if (part.index() != null) {
+                    if (!read(part.span(), part.index())) {
+                        return false;
+                    }
+                } else if (area.meets(part.span())) {
+                    survey.stoppedAt(part.span(), area);
+                    return true;
+                } else {
+                    answered.add(part.span());
                 }
             }
         }
@@ -64,11 +74,11 @@ final class AreaSearch {
         return mayRepeat;
     }
 
-    private boolean read(Ground.Part part) {
-        start = part.span().start();
-        stop = part.span().end();
+    private boolean read(Span span, GroundIndex index) {
+        start = span.start();
+        stop = span.end();
         long bytesBefore = hits.bytes();
-        Collection<Layer> layers = part.index().layers(layerNames);
+        Collection<Layer> layers = index.layers(layerNames);
         int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work()) / Math.max(1, layers.size()));
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;
@@ -84,11 +94,11 @@ final class AreaSearch {
             shrink();
         }
         if (hits.bytes() > bytesBefore) {
-            firstWithRows = firstWithRows == null ? part.index() : firstWithRows;
-            mayRepeat |= part.index() != firstWithRows || part.index().mayRepeat();
+            firstWithRows = firstWithRows == null ? index : firstWithRows;
+            mayRepeat |= index != firstWithRows || index.mayRepeat();
         }
         answered.add(new Span(start, stop));
-        return stop.equals(part.span().end());
+        return stop.equals(span.end());
     }
 
     private void shrink() {

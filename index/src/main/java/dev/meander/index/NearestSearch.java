@@ -5,7 +5,9 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.geo.Vicinity;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
@@ -27,6 +29,9 @@ final class NearestSearch {
     private final Frontier frontier;
     private final DistinctHits seen;
     private final SpanSet answered;
+
+    /** The parts that it has met and could not open. */
+    private final List<Span> absent = new ArrayList<>(0);
     /** Every part within this distance has been opened. */
     private double horizon = -1;
 
@@ -52,6 +57,26 @@ final class NearestSearch {
 
     /** Returns the distance of the last row if the limit was reached, how far it had come if it {@link #gaveUp}, and otherwise the circle's radius. */
     double run(Survey survey) {
+        double meters = takeNearest(survey);
+        if (absent.isEmpty()) {
+            return meters;
+        }
+        Vicinity reached = area.withRadius(Math.min(meters, circle.radiusMeters()));
+        Span blocker = null;
+        for (Span keys : absent) {
+            if (!reached.meets(keys)) {
+                answered.add(keys);
+            } else if (blocker == null) {
+                blocker = keys;
+            }
+        }
+        if (blocker != null) {
+            survey.stoppedAt(blocker, reached);
+        }
+        return meters;
+    }
+
+    private double takeNearest(Survey survey) {
         openHome(survey);
         while (true) {
             Pile nearest = piles.peek();
@@ -93,6 +118,12 @@ final class NearestSearch {
 
     /** Steps out about as far as the rows so far suggest, since each part asked for may have to be loaded. */
     private void widen(Survey survey) {
+        if (!absent.isEmpty() && absent.stream().anyMatch(area.withRadius(Math.max(0, horizon))::meets)) {
+            // The answer needs the disk. The parts that are open may yet give a radius beyond which nothing need be
+            // read.
+            horizon = circle.radiusMeters();
+            return;
+        }
         double step = Math.clamp(Math.sqrt(limit / (seen.size() + 1.0)), 1.5, 4);
         double start = Math.max(0, selection.afterMeters);
         horizon = Math.min(circle.radiusMeters(), start + Math.max(FIRST_HORIZON_METERS, step * (horizon - start)));
@@ -104,11 +135,16 @@ final class NearestSearch {
     }
 
     private void open(Ground.Part part) {
-        if (!answered.isEmpty() || part.index().mayRepeat()) {
+        GroundIndex index = part.index();
+        if (index == null) {
+            absent.add(part.span());
+            return;
+        }
+        if (!answered.isEmpty() || index.mayRepeat()) {
             seen.expectRepeats();
         }
         answered.add(part.span());
-        for (Layer layer : part.index().layers(layerNames)) {
+        for (Layer layer : index.layers(layerNames)) {
             frontier.add(new Source(layer, part.span()));
         }
     }

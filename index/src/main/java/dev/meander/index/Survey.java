@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -37,5 +38,10 @@ final class Survey {
                 return part;
             }
         }
+    }
+
+    /** See {@link Ground#stoppedAt}. */
+    void stoppedAt(Span absent, Area wanted) {
+        ground.stoppedAt(absent, wanted);
     }
 }

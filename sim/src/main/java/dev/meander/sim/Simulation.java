@@ -10,6 +10,7 @@ import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Disaster;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.LeaseCheck;
+import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.cluster.Rollout;
@@ -74,6 +75,13 @@ public final class Simulation {
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
         cluster.startServers(profile.servers());
         cluster.machines.forEach(machine -> machine.drive.syncNanos = profile.syncNanos());
+        if (profile.settings().containsKey(Setting.MEMORY_MB.key)) {
+            for (Machine machine : cluster.machines) {
+                // From all of the megabyte down to a few rows' worth.
+                machine.drive.indexBytes = world.pick(List.of(0L, 500_000L, 900_000L, 1_000_000L, 2_000_000L));
+                machine.drive.blockRows = (int) world.between(1, 8);
+            }
+        }
         boolean calm = profile.faults().isEmpty();
         if (profile.formFirst() || calm) {
             cluster.await("the cluster to form", 60, cluster::fullyReplicated);

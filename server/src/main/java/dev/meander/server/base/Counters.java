@@ -42,6 +42,8 @@ public final class Counters {
         SNAPSHOTS_INSTALLED,
         SNAPSHOTS_OVERLAPPING,
         SNAPSHOTS_OVER_MERGE,
+        BLOCK_READS,
+        PAGES_EVICTED,
         RANGES_LOADED,
         RANGES_EVICTED,
         RANGES_FILLED_ON_DISK,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.index.Ground;
 import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
@@ -21,12 +22,16 @@ import dev.meander.wire.Note;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The items and notes of a ground range. At each key the higher version wins, so any step may come late or twice. */
+/**
+ * The items and notes of a ground range. At each key the higher version wins, so any step may come late or twice.
+ *
+ * <p>The range is <em>open</em> while its notes are in memory, and only then does it have {@link Pages} of items there.
+ */
 public final class GroundState implements RangeState {
     private static final int PREFETCH_STEPS = 16;
 
@@ -37,11 +42,20 @@ public final class GroundState implements RangeState {
     private final SharedLock rowLock = new SharedLock();
     private final Newcomers newcomers = new Newcomers();
     private Span span;
-    private @Nullable GroundIndex index;
+    private final Pages pages;
+    private final PageReads pageReads;
+    private boolean open;
+    private long openedNanos = Long.MIN_VALUE / 2;
+
+    /** Those who wait for the notes to be read. */
+    private final List<Runnable> opening = new ArrayList<>(0);
+
+    private @Nullable Stocktake stocktake;
+    private boolean counting;
     private Notes notes;
     private Completions completions = new Completions();
-    /** Only a merge can bring both copies of an item in mid-move into one range. */
-    private boolean mayRepeat;
+    /** See {@code RangeMeta.notes_at_start}. */
+    private boolean notesAtStart;
 
     private long items;
     private long bytes;
@@ -52,6 +66,9 @@ public final class GroundState implements RangeState {
     /** In the entry that is being applied. */
     private int forwardBytes;
 
+    /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link Newcomers}. */
+    private boolean blind;
+
     public GroundState(Span span, RangeMeta meta, Counters counters) {
         this.span = span;
         this.counters = counters;
@@ -60,7 +77,10 @@ public final class GroundState implements RangeState {
         this.lastNote = meta.getMark();
         this.forgotten = meta.getForgotten();
         this.floor = meta.getFloor();
+        this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
+        this.pages = new Pages(span);
+        this.pageReads = new PageReads(pages, rowLock);
     }
 
     /** Held by the loop to apply an entry, and by a read for as long as it uses the index or the notes. */
@@ -68,8 +88,65 @@ public final class GroundState implements RangeState {
         return rowLock;
     }
 
+    /** While it is resident. */
     public GroundIndex index() {
-        return requireNonNull(index, "not resident");
+        return pages.wholeIndex();
+    }
+
+    /** The page that has this key of the range, or else the absent keys around it. */
+    public Ground.Part partAt(Key key) {
+        return pages.partAt(key);
+    }
+
+    public boolean lacksAny(Span keys) {
+        return pages.firstAbsent(keys) != null;
+    }
+
+    /** On the loop. Reads the absent ones of these keys, and then runs the task, which must look whether they are there. */
+    public void fetch(List<Span> keys, Reads reads, Runnable then) {
+        if (open) {
+            pageReads.fetch(keys, reads, then);
+        } else {
+            open(reads, () -> {
+                if (open) {
+                    pageReads.fetch(keys, reads, then);
+                } else {
+                    then.run();
+                }
+            });
+        }
+    }
+
+    private void open(Reads reads, Runnable then) {
+        opening.add(then);
+        if (opening.size() > 1) {
+            return;
+        }
+        Notes stored = new Notes(span.start());
+        Loader loader = new Loader() {
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                if (Notes.isPage(name)) {
+                    stored.load(key, value);
+                }
+            }
+
+            @Override
+            public void install() {
+                if (!open) {
+                    rowLock.write(() -> notes = stored);
+                    open = true;
+                    openedNanos = reads.nanos();
+                }
+            }
+        };
+        Span first = Span.of(span.start());
+        reads.read(
+                List.of(notesAtStart || lastNote <= forgotten ? first : span), reads.bytesIn(first), 0, loader, () -> {
+                    List<Runnable> waiting = List.copyOf(opening);
+                    opening.clear();
+                    waiting.forEach(Runnable::run);
+                });
     }
 
     /** The notes that are not known to have been complete before that time. */
@@ -80,10 +157,10 @@ public final class GroundState implements RangeState {
         }
     }
 
-    /** What the key holds that is at least as new as that version. */
+    /** What the key, which must not be absent, holds that is at least as new as that version. */
     public Fetched fetch(long cell, ItemName name, long version) {
         Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
-        byte[] row = index().get(cell, name);
+        byte[] row = pages.indexAt(cell, name).get(cell, name);
         Note note = row == null ? notes.newest(cell, name, version) : null;
         if (row != null) {
             fetched.setItem(GroundRows.item(name, row));
@@ -104,11 +181,84 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public boolean prepare(Command command, Reads reads) {
+        blind = reads.isImporting() && pageReads.isIdle() && !needsRows(command);
+        if (blind) {
+            return true;
+        }
+        if (!command.hasSteps() && !command.hasForget() && !command.hasSplit()) {
+            reads.loadWhole();
+            return false;
+        }
+        if (!open) {
+            open(reads, reads::wake);
+            return false;
+        }
+        if (command.hasSplit()) {
+            List<Key> starts = command.getSplit().getPartsList().stream()
+                    .map(part -> Wire.span(part).start())
+                    .toList();
+            return (stocktake != null && stocktake.hasMeasured(starts)) || count(starts, reads);
+        }
+        List<Key> keys = new ArrayList<>();
+        command.getSteps().getStepsList().forEach(step -> addKeys(step, keys));
+        List<Span> absent =
+                keys.stream().filter(key -> !pages.has(key)).map(Span::of).toList();
+        if (!absent.isEmpty()) {
+            keys.forEach(pages::pin);
+            pageReads.fetch(absent, reads, reads::wake);
+        }
+        return absent.isEmpty();
+    }
+
+    /** Those of the range's keys that the step may read or write. */
+    private void addKeys(Change step, List<Key> keys) {
+        ItemName name = ItemName.of(step.getName());
+        Key to = name.groundKey(step.getCell());
+        Key from = name.groundKey(step.getOrigin());
+        if ((step.getArrive() || step.hasPatch()) && span.contains(to)) {
+            keys.add(to);
+        }
+        if ((step.hasOrigin() || !step.getArrive()) && span.contains(from)) {
+            keys.add(from);
+        }
+    }
+
+    @Override
+    public boolean prepareQuantiles(Reads reads) {
+        return (stocktake != null && stocktake.describes(items)) || count(List.of(span.start()), reads);
+    }
+
+    /** Begins a stocktake unless one is under way, and returns false. */
+    private boolean count(List<Key> starts, Reads reads) {
+        if (!counting) {
+            counting = true;
+            stocktake = new Stocktake(items, starts);
+            reads.read(List.of(span), 0, pages.changedIn(), stocktake, () -> {
+                counting = false;
+                reads.wake();
+            });
+        }
+        return false;
+    }
+
+    @Override
     public @Nullable Object apply(Command command, Changes changes) {
         rowLock.lockWrite();
         try {
-            return applyLocked(command, changes);
+            long countBefore = pages.count();
+            long bytesBefore = pages.bytes();
+            Object result = applyLocked(command, changes);
+            items += pages.count() - countBefore;
+            bytes += pages.bytes() - bytesBefore;
+            if (pages.isWhole()) {
+                pages.changedWhole(changes.number());
+                recount();
+            }
+            return result;
         } finally {
+            blind = false;
+            pages.unpin();
             rowLock.unlockWrite();
         }
     }
@@ -127,9 +277,7 @@ public final class GroundState implements RangeState {
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
-        if (index != null) {
-            recount();
-        }
+
         return reply.setFloor(floor);
     }
 
@@ -141,14 +289,14 @@ public final class GroundState implements RangeState {
             names[i] = ItemName.of(step.getName());
             cells[i] = StepService.cellOf(step);
         }
-        if (index == null) {
+        if (blind) {
             newcomers.prefetch(names);
-        } else if (names.length > 2) {
-            index.prefetch(cells, names);
+        } else if (names.length > 2 && pages.isWhole()) {
+            index().prefetch(cells, names);
         }
         for (int i = 0; i < names.length; i++) {
             Change step = steps.get(i);
-            if (index == null) {
+            if (blind) {
                 reply.addResults(arriveUnseen(names[i], step, changes));
             } else if (step.hasPatch() || step.hasCheck()) {
                 reply.addResults(stepFromRow(names[i], step, changes, reply));
@@ -164,9 +312,15 @@ public final class GroundState implements RangeState {
         if (!span.contains(key)) {
             return Result.NOT_HERE;
         }
+        boolean first = newcomers.take(name, step);
+        if (pages.has(key)) {
+            Result arrival = arrive(name, step, changes);
+            return arrival == Result.ARRIVED ? Result.DONE : arrival;
+        }
         byte[] row = GroundRows.of(name, step);
         changes.putRow(key, name.bytes(), row);
-        if (newcomers.take(name, step)) {
+        pages.changedAbsent(changes.number());
+        if (first) {
             items++;
             bytes += row.length - Rows.HEADER_BYTES;
         }
@@ -197,7 +351,7 @@ public final class GroundState implements RangeState {
         if (!span.contains(name.groundKey(from))) {
             return Result.NOT_HERE;
         }
-        byte[] row = index().get(from, name);
+        byte[] row = pages.indexAt(from, name).get(from, name);
         if (step.hasCheck()) {
             return GroundRows.verdict(row, step);
         }
@@ -210,7 +364,8 @@ public final class GroundState implements RangeState {
         if (!endsHere) {
             return forward(step.toBuilder().clearOrigin().build(), reply);
         }
-        return index().version(step.getCell(), name) == step.getVersion() ? Result.DONE : Result.SUPERSEDED;
+        GroundIndex destination = pages.indexAt(step.getCell(), name);
+        return destination.version(step.getCell(), name) == step.getVersion() ? Result.DONE : Result.SUPERSEDED;
     }
 
     private Result forward(Change step, StepReply.Builder reply) {
@@ -224,7 +379,7 @@ public final class GroundState implements RangeState {
 
     private Result arrive(ItemName name, Change step, Changes changes) {
         long cell = step.getCell();
-        long held = index().version(cell, name);
+        long held = pages.indexAt(cell, name).version(cell, name);
         if (held == 0 && notes.newest(cell, name, step.getVersion()) != null) {
             return Result.SUPERSEDED;
         }
@@ -235,7 +390,7 @@ public final class GroundState implements RangeState {
             return Result.BELOW_FLOOR;
         }
         byte[] row = GroundRows.of(name, step);
-        index().put(cell, name, row);
+        pages.put(cell, name, row, changes.number());
         changes.putRow(name.groundKey(cell), name.bytes(), row);
         return Result.ARRIVED;
     }
@@ -243,16 +398,17 @@ public final class GroundState implements RangeState {
     /** An empty key needs no note: this step has been taken before. */
     private void depart(ItemName name, Change step, Changes changes) {
         long cell = step.getOrigin();
-        byte[] row = index().remove(cell, name);
+        byte[] row = pages.remove(cell, name, changes.number());
         if (row == null) {
             return;
         }
         if (Rows.version(row, 0) >= step.getVersion()) {
             // So rare that putting it back is cheaper than always looking first.
-            index().put(cell, name, row);
+            pages.put(cell, name, row, changes.number());
             return;
         }
         notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0));
+        notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());
     }
 
@@ -268,6 +424,7 @@ public final class GroundState implements RangeState {
         counters.add(NOTES_FORGOTTEN, Math.max(0, number - forgotten));
         forgotten = Math.max(forgotten, number);
         floor = Math.max(floor, notes.forgetUpTo(number, changes));
+        notesAtStart = notes.areAtStart();
     }
 
     @Override
@@ -294,6 +451,7 @@ public final class GroundState implements RangeState {
                 .setMark(lastNote)
                 .setForgotten(forgotten)
                 .setFloor(floor)
+                .setNotesAtStart(notesAtStart)
                 .build();
     }
 
@@ -309,16 +467,15 @@ public final class GroundState implements RangeState {
 
     @Override
     public boolean resident() {
-        return index != null;
+        return pages.isWhole();
     }
 
     @Override
     public Loader loader() {
         return new Loader() {
-            final GroundIndex loaded = new GroundIndex();
+            final IndexBuilder builder = new IndexBuilder();
             final Notes loadedNotes = new Notes(span.start());
-            final LongStream.Builder hashes = LongStream.builder();
-            boolean repeats;
+            GroundIndex loaded = new GroundIndex();
             long newest;
 
             @Override
@@ -326,8 +483,7 @@ public final class GroundState implements RangeState {
                 if (Notes.isPage(name)) {
                     loadedNotes.load(key, value);
                 } else {
-                    loaded.put(key.cell(), new ItemName(name), value);
-                    hashes.add(key.hash());
+                    builder.add(key, name, value);
                     newest = Math.max(newest, Rows.version(value, 0));
                 }
             }
@@ -336,47 +492,86 @@ public final class GroundState implements RangeState {
             public void end() {
                 loadedNotes.forEachAfter(
                         0, NotePage.ALL_LAYERS, (page, end) -> newest = Math.max(newest, page.version(end)));
-                long[] sorted = hashes.build().sorted().toArray();
-                for (int i = 1; i < sorted.length; i++) {
-                    repeats |= sorted[i] == sorted[i - 1];
-                }
+                loaded = builder.build();
             }
 
             @Override
             public void install() {
-                adopt(loaded, loadedNotes, repeats, newest);
+                adopt(loaded, loadedNotes, newest);
             }
         };
     }
 
-    private void adopt(GroundIndex newIndex, Notes newNotes, boolean repeats, long newest) {
+    private void adopt(GroundIndex all, Notes allNotes, long newest) {
         newcomers.reset(newest);
-        index = newIndex;
-        notes = newNotes;
-        mayRepeat = repeats;
-        newIndex.setMayRepeat(repeats);
+        pageReads.cancel();
+        pages.setWhole(all);
+        notes = allNotes;
+        open = true;
         recount();
     }
 
     @Override
     public void evict() {
-        index = null;
+        pageReads.cancel();
+        pages.clear();
         newcomers.shrink();
         notes = new Notes(span.start());
+        open = false;
+    }
+
+    @Override
+    public boolean mayEvict(Shortage shortage) {
+        return (pages.isEmpty() || pages.isWhole())
+                && pageReads.isIdle()
+                && opening.isEmpty()
+                && !counting
+                && !shortage.spares(openedNanos);
+    }
+
+    @Override
+    public int shed(long wantedBytes, Shortage shortage) {
+        if (pages.isEmpty()) {
+            return 0;
+        }
+        rowLock.lockWrite();
+        try {
+            return pages.shed(wantedBytes, shortage);
+        } finally {
+            rowLock.unlockWrite();
+        }
     }
 
     @Override
     public long memoryBytes() {
-        return index == null ? newcomers.memoryBytes() : index.memoryBytes() + notes.memoryBytes();
+        return pages.memoryBytes() + notes.memoryBytes() + newcomers.memoryBytes();
     }
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
         GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
-        right.adopt(index().splitOff(from), notes.splitOff(from, changes), mayRepeat, newcomers.newestSeen());
-        right.completions = completions.inherited();
+        boolean resident = stocktake == null || !stocktake.hasPart(from);
         span = new Span(span.start(), from);
-        recount();
+        pageReads.cancel();
+        pages.splitOff(from, right.pages);
+        right.notes = notes.splitOff(from, changes);
+        right.open = true;
+        right.notesAtStart = true;
+        notesAtStart = true;
+        newcomers.shrink();
+        right.newcomers.reset(newcomers.newestSeen());
+        right.completions = completions.inherited();
+        if (resident) {
+            stocktake = null;
+            recount();
+            right.recount();
+        } else {
+            Stocktake.Size size = requireNonNull(stocktake).takePart(from);
+            right.items = size.items;
+            right.bytes = size.bytes;
+            items -= size.items;
+            bytes -= size.bytes;
+        }
         return right;
     }
 
@@ -385,17 +580,18 @@ public final class GroundState implements RangeState {
         GroundState left = (GroundState) lower;
         GroundState right = (GroundState) higher;
         left.index().absorb(right.index());
+        left.newcomers.shrink();
+        right.newcomers.shrink();
         adopt(
                 left.index(),
                 left.notes.mergedWith(right.notes),
-                left.index().mayRepeat(),
                 Math.max(left.newcomers.newestSeen(), right.newcomers.newestSeen()));
         completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);
     }
 
     @Override
     public List<Key> quantiles(int parts) {
-        return index().quantiles(parts);
+        return resident() ? index().quantiles(parts) : requireNonNull(stocktake).quantiles(parts);
     }
 
     @Override

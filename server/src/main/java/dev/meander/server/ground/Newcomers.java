@@ -29,8 +29,11 @@ final class Newcomers {
         taken = null;
     }
 
-    /** For a step that is taken with the rows in memory. */
+    /** For a step that is taken in the usual way. It may end an item's life, and the name may then be new again. */
     void saw(Change step) {
+        if (taken != null) {
+            shrink();
+        }
         newestSeen = Math.max(newestSeen, step.getVersion());
     }
 

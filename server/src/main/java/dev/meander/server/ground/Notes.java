@@ -43,6 +43,10 @@ final class Notes {
         return this;
     }
 
+    boolean areAtStart() {
+        return series.size() == 1;
+    }
+
     long memoryBytes() {
         return series.stream().mapToLong(NoteSeries::memoryBytes).sum();
     }

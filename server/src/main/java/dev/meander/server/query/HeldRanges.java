@@ -1,5 +1,6 @@
 package dev.meander.server.query;
 
+import dev.meander.geo.Span;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.ground.GroundState;
@@ -13,16 +14,21 @@ final class HeldRanges implements AutoCloseable {
     /** A renewal takes a round trip or two. One that takes longer may never come, as after a change of leader. */
     private static final long RENEWAL_NANOS = 100_000_000;
 
+    record Wanted(Replica replica, Span keys) {}
+
     private final SharedLock layout;
     private final Arrival arrival;
     private final long nowNanos;
+    private final int rounds;
     private final List<Replica> held = new ArrayList<>(4);
     private final List<Replica> awaited = new ArrayList<>(0);
-    private boolean metColdRange;
+
+    private final List<Wanted> wanted = new ArrayList<>(0);
     private boolean metOldLease;
 
     /** {@code nowNanos} must be after the arrival. */
-    HeldRanges(SharedLock layout, Arrival arrival, long nowNanos) {
+    HeldRanges(SharedLock layout, Arrival arrival, long nowNanos, int rounds) {
+        this.rounds = rounds;
         this.layout = layout;
         this.arrival = arrival;
         this.nowNanos = nowNanos;
@@ -46,17 +52,15 @@ final class HeldRanges implements AutoCloseable {
             awaited.add(replica);
             return null;
         }
-        if (!state.resident()) {
-            // One load at a time: a search may meet more cold ranges than memory can hold.
-            if (!metColdRange) {
-                awaited.add(replica);
-            }
-            metColdRange = true;
-            return null;
-        }
+
         state.rowLock().lockRead();
         held.add(replica);
         return state;
+    }
+
+    /** How often the read has waited for the disk before. */
+    int rounds() {
+        return rounds;
     }
 
     boolean hasCallerClock() {
@@ -67,13 +71,18 @@ final class HeldRanges implements AutoCloseable {
         return held;
     }
 
-    /** Those that need a newer lease, or their rows. */
+    /** Those that need a newer lease. */
     List<Replica> awaited() {
         return awaited;
     }
 
-    boolean metColdRange() {
-        return metColdRange;
+    /** Has these keys of a range that it holds read from the disk, before the read runs again. */
+    void want(Replica replica, Span keys) {
+        wanted.add(new Wanted(replica, keys));
+    }
+
+    List<Wanted> wanted() {
+        return wanted;
     }
 
     /** Whether it met a lease that is too old, and should wait for a newer one rather than answer for the rest. */

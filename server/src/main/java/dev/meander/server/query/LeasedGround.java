@@ -1,5 +1,7 @@
 package dev.meander.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -16,10 +18,12 @@ import dev.meander.wire.WireSpan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The ground that one query may read at one instant: asked for, owned here, under a lease, and in memory. */
+/** The ground that one query may read at one instant: asked for, owned here, and under a lease. */
 final class LeasedGround implements Ground {
     private static final List<Span> EVERYWHERE = List.of(Span.GROUND);
     private static final int MAX_HINTS = 64;
+
+    private record Stop(Span absent, Area wanted) {}
 
     private final Replicas replicas;
     private final HeldRanges ranges;
@@ -31,6 +35,7 @@ final class LeasedGround implements Ground {
     private final List<Span> asked;
     private boolean metFurtherRange;
     private boolean metGap;
+    private @Nullable Stop stop;
 
     LeasedGround(Replicas replicas, QueryRequest request, HeldRanges ranges) {
         this.replicas = replicas;
@@ -49,8 +54,30 @@ final class LeasedGround implements Ground {
     }
 
     /** Whether it left out ground that it can give to a later request. */
-    boolean metColdRange() {
-        return metFurtherRange || ranges.metColdRange();
+    boolean hasLeftSomeOut() {
+        return metFurtherRange || stop != null;
+    }
+
+    boolean needsDisk() {
+        return stop != null;
+    }
+
+    /** Asks for about so many bytes of what the search lacked. */
+    void wantAbsent(boolean nearestFirst, long bytes) {
+        Stop at = requireNonNull(stop);
+        ColdPlan plan = new ColdPlan(at.wanted, nearestFirst, replicas::storedBytes);
+        for (Replica replica : ranges.held()) {
+            asked.forEach(span -> plan.offer((GroundState) replica.state(), span.intersect(replica.span())));
+        }
+        for (Span keys : plan.choose(at.absent, bytes)) {
+            replicas.overlapping(keys).forEach(replica -> ranges.want(replica, keys));
+        }
+    }
+
+    @Override
+    public void stoppedAt(Span absent, Area wanted) {
+        stop = new Stop(absent, wanted);
+        metGap = true;
     }
 
     /** Whether the search wanted any ground that this server could not give it. */
@@ -80,7 +107,8 @@ final class LeasedGround implements Ground {
                             || ranges.held().contains(replica);
                     GroundState state = allowed ? ranges.hold(replica) : null;
                     if (state != null) {
-                        return new Part(replica.span().intersect(span), state.index());
+                        Part part = state.partAt(Key.max(from, replica.span().start()));
+                        return new Part(part.span().intersect(span), part.index());
                     }
                     metFurtherRange |= !allowed;
                 }

@@ -3,11 +3,15 @@ package dev.meander.server.query;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Arrival;
+import dev.meander.server.base.Countdown;
 import dev.meander.server.base.Services;
+import dev.meander.server.ground.GroundState;
+import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.Strain;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +25,7 @@ public final class Queries {
     private final Replicas replicas;
     private final List<ReadLog> logs = new ArrayList<>();
 
-    /** What to run when any range has been loaded or any lease renewed. */
+    /** What to run when any lease has been renewed. */
     private final Set<Runnable> sleepers = new LinkedHashSet<>();
 
     /** The share of a range's reads to serve, for those where it is below 1; see {@link Strain#crowdShare}. */
@@ -33,7 +37,6 @@ public final class Queries {
     public Queries(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
-        replicas.onLoaded(this::wakeAll);
     }
 
     /**
@@ -51,13 +54,21 @@ public final class Queries {
                 otherWork,
                 range -> shares.isEmpty() || thread.random().nextDouble() < shares.getOrDefault(range, 1.0));
         Runnable wake = () -> thread.execute(queue::unpark);
-        return new QueryService(
-                services,
-                replicas,
-                queue,
-                log,
-                () -> hasSpareThreads,
-                (ranges, arrival) -> services.loop().execute(() -> prepare(ranges, arrival, wake)));
+        return new QueryService(services, replicas, queue, log, () -> hasSpareThreads, new QueryService.Help() {
+            @Override
+            public void renew(List<Replica> ranges, Arrival arrival) {
+                services.loop().execute(() -> prepare(ranges, arrival, wake));
+            }
+
+            @Override
+            public void fetch(List<HeldRanges.Wanted> wanted, ReadQueue.Read read) {
+                services.loop().execute(() -> {
+                    if (!read(wanted, () -> thread.execute(() -> queue.resume(read)))) {
+                        thread.execute(() -> queue.turnAway(read));
+                    }
+                });
+            }
+        });
     }
 
     public void tick() {
@@ -71,16 +82,32 @@ public final class Queries {
     }
 
     private void prepare(List<Replica> ranges, Arrival arrival, Runnable wake) {
-        long now = services.loop().nanos();
         boolean ready = true;
         for (Replica replica : ranges) {
-            ready &= replica.use(now) && replica.covers(arrival, this::wakeAll);
+            ready &= replica.covers(arrival, this::wakeAll);
         }
         if (ready) {
             wake.run();
         } else {
             sleepers.add(wake);
         }
+    }
+
+    /** False, and the task never runs, if the disk is too far behind. */
+    private boolean read(List<HeldRanges.Wanted> wanted, Runnable then) {
+        Map<Replica, List<Span>> byRange = new LinkedHashMap<>();
+        wanted.forEach(each ->
+                byRange.computeIfAbsent(each.replica(), _ -> new ArrayList<>()).add(each.keys()));
+        Countdown all = new Countdown(then);
+        for (Map.Entry<Replica, List<Span>> range : byRange.entrySet()) {
+            RangeState.Reads reads = replicas.readsForSearch(range.getKey());
+            if (reads == null) {
+                return false;
+            }
+            ((GroundState) range.getKey().state()).fetch(range.getValue(), reads, all.add());
+        }
+        all.seal();
+        return true;
     }
 
     private void wakeAll() {

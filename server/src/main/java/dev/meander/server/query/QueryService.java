@@ -31,7 +31,6 @@ import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,31 +50,50 @@ public final class QueryService {
 
     private static final int MAX_FETCH_BYTES = 1 << 20;
 
+    /** That one fetch has read from the disk at a time. */
+    private static final int MAX_FETCH_KEYS = 64;
+
     /** What a client asks for when it expects no other reply. */
     private static final long SOLE_WINDOW = 1;
+
+    /** After so many waits for the disk a search replies with what it has, since all that it needs may not fit in memory. */
+    private static final int MAX_ROUNDS = 4;
+
+    /** The blocks that a circle meets hold about this many times the items that it does. */
+    private static final double READ_PER_WANTED = 2.5;
+
+    private static final long MAX_ROUND_BYTES = 8 << 20;
+
+    /** What only the loop can do for a read. */
+    interface Help {
+        /** Has newer leases asked for, and the queue unparked. */
+        void renew(List<Replica> ranges, Arrival arrival);
+
+        /** Has the keys read from the disk, and the read resumed. */
+        void fetch(List<HeldRanges.Wanted> wanted, ReadQueue.Read read);
+    }
 
     private final Services services;
     private final Replicas replicas;
     private final ReadQueue queue;
     private final ReadLog log;
     private final BooleanSupplier hasSpareThreads;
-    private final BiConsumer<List<Replica>, Arrival> prepare;
+    private final Help help;
     private final Searcher searcher = new Searcher();
 
-    /** {@code prepare} has the loop make ranges ready for a request, and then unpark the queue. */
     QueryService(
             Services services,
             Replicas replicas,
             ReadQueue queue,
             ReadLog log,
             BooleanSupplier hasSpareThreads,
-            BiConsumer<List<Replica>, Arrival> prepare) {
+            Help help) {
         this.services = services;
         this.replicas = replicas;
         this.queue = queue;
         this.log = log;
         this.hasSpareThreads = hasSpareThreads;
-        this.prepare = prepare;
+        this.help = help;
     }
 
     public ReadQueue queue() {
@@ -106,7 +124,7 @@ public final class QueryService {
             // The area remembers it. Made under the locks, it could keep the loop waiting.
             var _ = area.covering();
         }
-        ReadQueue.Read read = holding(
+        ReadQueue.Read read = new Holding(
                 reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
@@ -127,7 +145,7 @@ public final class QueryService {
                 : new Key(request.getPlaces(0).getCell(), 0);
         queue.submit(
                 rangeFrom(start),
-                holding(reply.arrival(), (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
+                new Holding(reply.arrival(), (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
                 reply);
     }
 
@@ -146,16 +164,37 @@ public final class QueryService {
         Message.@Nullable Builder run(HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait);
     }
 
-    private ReadQueue.Read holding(Arrival arrival, GroundRead read) {
-        return (now, waited, mayWait) -> {
-            try (HeldRanges ranges = new HeldRanges(services.layout(), arrival, now)) {
-                Message.Builder reply = read.run(ranges, now, waited, mayWait);
+    private final class Holding implements ReadQueue.Read {
+        private final Arrival arrival;
+        private final GroundRead read;
+        private int rounds;
+        private boolean awaitsDisk;
+
+        Holding(Arrival arrival, GroundRead read) {
+            this.arrival = arrival;
+            this.read = read;
+        }
+
+        @Override
+        public Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait) {
+            try (HeldRanges ranges = new HeldRanges(services.layout(), arrival, nowNanos, rounds)) {
+                Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
                 if (!ranges.awaited().isEmpty()) {
-                    prepare.accept(ranges.awaited(), arrival);
+                    help.renew(ranges.awaited(), arrival);
+                }
+                awaitsDisk = reply == null && !ranges.wanted().isEmpty();
+                if (awaitsDisk) {
+                    rounds++;
+                    help.fetch(ranges.wanted(), this);
                 }
                 return reply;
             }
-        };
+        }
+
+        @Override
+        public boolean awaitsDisk() {
+            return awaitsDisk;
+        }
     }
 
     private Message.@Nullable Builder search(
@@ -171,12 +210,15 @@ public final class QueryService {
         if (!oneInstant) {
             return Wire.failed(Failure.Code.MISROUTED, "a lease ended during the search");
         }
-        if (ground.metColdRange() && !ranges.held().isEmpty()) {
-            // Waiting for all of it could be waiting for more than memory holds.
-            reply.setCold(true);
-        } else if (ground.metColdRange() && mayWait) {
+        boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
+        // A nearest search's rows may all be outdone by those on the disk, while any other's are final.
+        int rounds = request.getLimit() == 0 && reply.getLayersCount() > 0 ? 1 : MAX_ROUNDS;
+        if (ground.needsDisk() && mayWait && (ranges.rounds() < rounds || !hasSome)) {
+            ground.wantAbsent(request.getLimit() > 0, allowance(request, ranges));
             return null;
         }
+        reply.setCold(ground.hasLeftSomeOut() && hasSome);
+
         if (reply.getPageFull()
                 && request.getLimit() == 0
                 && !request.getLaterPage()
@@ -219,6 +261,19 @@ public final class QueryService {
                 .setTimeMs(services.wallClock().estimateMillis());
     }
 
+    /** How much to read from the disk this time: enough for the answer if most rows count, and more in each round. */
+    private long allowance(QueryRequest request, HeldRanges ranges) {
+        Replica first = ranges.held().getFirst();
+        double wanted = request.getLimit() == 0
+                ? READ_PER_WANTED * Math.max(DEFAULT_PAGE_BYTES, request.getPageBytes())
+                : READ_PER_WANTED
+                        * request.getLimit()
+                        * replicas.storedBytes(first.span())
+                        / (first.state().items() + 1.0);
+        long most = Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
+        return (long) Math.min(most, Math.max(1, wanted) * Math.pow(4, ranges.rounds()));
+    }
+
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
     private QueryRequest affordable(QueryRequest request, long nowNanos) {
         return request.getLimit() > 0
@@ -246,13 +301,17 @@ public final class QueryService {
             boolean leased = replica != null && replica.kind() == RangeKind.GROUND && ranges.isLeased(replica);
             GroundState state = replica != null && leased ? ranges.hold(replica) : null;
             Fetched fetched;
-            if (state != null) {
-                fetched = state.fetch(place.getCell(), name, place.getVersion());
-
-            } else if (leased && mayWait) {
-                if (reply.getResultsCount() == 0) {
-                    return null;
+            if (replica != null && state != null && state.partAt(key).index() == null && mayWait) {
+                ranges.want(replica, Span.of(key));
+                if (ranges.wanted().size() == MAX_FETCH_KEYS) {
+                    break;
                 }
+                continue;
+            } else if (!ranges.wanted().isEmpty()) {
+                continue;
+            } else if (state != null && state.partAt(key).index() != null) {
+                fetched = state.fetch(place.getCell(), name, place.getVersion());
+            } else if (leased && mayWait) {
                 break;
             } else {
                 fetched = Fetched.newBuilder().setFailure(notHere(key)).build();
@@ -267,6 +326,13 @@ public final class QueryService {
             if (bytes > MAX_FETCH_BYTES) {
                 break;
             }
+        }
+        // The client asks again for the places after the last result.
+        boolean cutShort = reply.getResultsCount() < request.getPlacesCount();
+        if (cutShort
+                && (reply.getResultsCount() == 0
+                        || (ranges.rounds() == 0 && !ranges.wanted().isEmpty()))) {
+            return null;
         }
         services.counters().count(FETCHES);
         return Message.newBuilder()

@@ -14,6 +14,7 @@ import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongPredicate;
@@ -58,6 +59,11 @@ public final class ReadQueue {
     public interface Read {
         /** Returns null, but only if {@code mayWait}, to be run again later: at {@link #unpark}, if not before. */
         Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait);
+
+        /** After a run that returned null: true if it is to run again at {@link #resume} instead. */
+        default boolean awaitsDisk() {
+            return false;
+        }
     }
 
     /** {@code queuedNanos} is later than {@code arrivedNanos} for a read that has been parked. */
@@ -79,6 +85,9 @@ public final class ReadQueue {
     private final ArrayDeque<Lane> turns = new ArrayDeque<>();
 
     private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
+    /** Those that wait for the disk. */
+    private final Map<Read, Waiting> reading = new LinkedHashMap<>();
+
     private final Rate busyNanos;
     private int queued;
 
@@ -91,6 +100,7 @@ public final class ReadQueue {
     private boolean scheduled;
     private long scheduledNanos;
     private boolean unparkScheduled;
+    private boolean expiryScheduled;
 
     /** {@code carries} says, for a range, whether the network has room for one more read of it. */
     ReadQueue(Loop loop, Counters counters, DoubleSupplier otherWork, LongPredicate carries) {
@@ -103,7 +113,7 @@ public final class ReadQueue {
 
     /** For a small read, or the first of a large answer, that starts in this range. */
     public void submit(long range, Read read, Caller caller) {
-        if (queued + parked.size() >= MAX_WAITING) {
+        if (queued + parked.size() + reading.size() >= MAX_WAITING) {
             caller.accept(refusal("more than " + MAX_WAITING + " reads are waiting"));
             return;
         }
@@ -124,7 +134,7 @@ public final class ReadQueue {
 
     /** Answers the read at once, with nothing, if it is still waiting. */
     void cancel(Link link, long call) {
-        if (cancelAmong(parked, link, call)) {
+        if (cancelAmong(parked, link, call) || cancelAmong(reading.values(), link, call)) {
             return;
         }
         for (Iterator<Lane> each = lanes.values().iterator(); each.hasNext(); ) {
@@ -173,10 +183,46 @@ public final class ReadQueue {
     void unpark() {
         long now = loop.nanos();
         while (!parked.isEmpty()) {
-            Waiting read = parked.remove();
-            enqueue(new Waiting(read.read, read.caller, read.laneKey, read.arrivedNanos, now));
+            requeue(parked.remove(), now);
         }
         runSoon();
+    }
+
+    /** Runs the read again, if it still waits for the disk. */
+    void resume(Read read) {
+        Waiting waiting = reading.remove(read);
+        if (waiting != null) {
+            requeue(waiting, loop.nanos());
+            runSoon();
+        }
+    }
+
+    /** Refuses it instead. */
+    void turnAway(Read read) {
+        Waiting waiting = reading.remove(read);
+        if (waiting != null) {
+            waiting.caller.accept(refusal("its disk is behind with those that read cold ground"));
+        }
+    }
+
+    private void expireSoon() {
+        if (!expiryScheduled && !reading.isEmpty()) {
+            expiryScheduled = true;
+            loop.schedule(TARGET_NANOS, () -> {
+                expiryScheduled = false;
+                long now = loop.nanos();
+                reading.values().stream()
+                        .filter(read -> now - read.arrivedNanos >= MAX_PARKED_NANOS)
+                        .map(Waiting::read)
+                        .toList()
+                        .forEach(this::resume);
+                expireSoon();
+            });
+        }
+    }
+
+    private void requeue(Waiting read, long nowNanos) {
+        enqueue(new Waiting(read.read, read.caller, read.laneKey, read.arrivedNanos, nowNanos));
     }
 
     private void enqueue(Waiting read) {
@@ -278,7 +324,12 @@ public final class ReadQueue {
         }
         if (reply == null) {
             counters.count(QUERIES_WAITED);
-            park(next, SLICE_NANOS + waitedNanos / 4);
+            if (next.read.awaitsDisk()) {
+                reading.put(next.read, next);
+                expireSoon();
+            } else {
+                park(next, SLICE_NANOS + waitedNanos / 4);
+            }
         } else {
             next.caller.accept(reply);
         }

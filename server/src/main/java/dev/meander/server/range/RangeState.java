@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a range replicates: ground, homes or the roster. Its meta is always in memory; its rows only while it is
- * resident. It hands changed rows to the next checkpoint as it goes, so eviction costs nothing.
+ * What a range replicates: ground, homes or the roster. Its meta is always in memory. It is <em>resident</em> while all its
+ * rows are, and may hold some of them otherwise. It hands changed rows to the next checkpoint as it goes, so eviction costs nothing.
  */
 public interface RangeState {
     /**
@@ -29,6 +29,51 @@ public interface RangeState {
     interface Loader extends Disk.RowReader {
         /** On the loop, after the last row: makes the state resident. */
         void install();
+    }
+
+    /** How a state that is not resident gets at its stored rows. On the loop. */
+    interface Reads {
+        /** Has the state made resident. */
+        void loadWhole();
+
+        /**
+         * Finds memory, gives the loader the rows of the spans, and installs it unless the state has been replaced.
+         *
+         * @param bytes about how much memory the rows will take
+         * @param checkpoint the {@link Changes#number} of the last change that the read must see
+         * @param ended runs afterwards, and also if the read has failed
+         */
+        void read(List<Span> spans, long bytes, long checkpoint, Loader loader, Runnable ended);
+
+        /** See {@link Disk#blocksAround}. */
+        Span blocksAround(Span keys);
+
+        /** See {@link Disk#bytesIn}. */
+        long bytesIn(Span keys);
+
+        /** Has the replica try its next entry again. */
+        void wake();
+
+        /** Whether a bulk import is filling this range. */
+        boolean isImporting();
+
+        long nanos();
+    }
+
+    /**
+     * What a state must know to choose the rows that it gives up.
+     *
+     * @param durableCheckpoint changes up to this {@link Changes#number} can be read back at once
+     * @param urgent whether giving up the unused and the clean has not been enough
+     * @param largestPageBytes how much may be kept for the sake of one busy row
+     */
+    record Shortage(long durableCheckpoint, boolean urgent, long largestPageBytes, long nowNanos) {
+        /** Rows that have just been read stay this long, so that those who waited for them get their turn. */
+        static final long MIN_STAY_NANOS = 20_000_000L;
+
+        public boolean spares(long loadedNanos) {
+            return nowNanos - loadedNanos < MIN_STAY_NANOS;
+        }
     }
 
     /** That of the ground range which two neighbours merge into. */
@@ -52,7 +97,18 @@ public interface RangeState {
 
     Loader loader();
 
+    /** Gives up all its rows. */
     void evict();
+
+    /** False while that would undo what somebody waits for. */
+    default boolean mayEvict(Shortage shortage) {
+        return true;
+    }
+
+    /** Gives up about so much, in at most one pass over its rows. Returns how many pieces have gone. */
+    default int shed(long bytes, Shortage shortage) {
+        return 0;
+    }
 
     long memoryBytes();
 
@@ -61,11 +117,26 @@ public interface RangeState {
         return true;
     }
 
+    /** While it is not resident: whether it can apply the command now. If not, it has begun to read what it lacks. */
+    default boolean prepare(Command command, Reads reads) {
+        if (needsRows(command)) {
+            reads.loadWhole();
+            return false;
+        }
+        return true;
+    }
+
+    /** Likewise for {@link #quantiles}. */
+    default boolean prepareQuantiles(Reads reads) {
+        reads.loadWhole();
+        return false;
+    }
+
     /** Must give the same state on every replica. The result goes to the proposer. */
     @Nullable
     Object apply(Command command, Changes changes);
 
-    /** Needs residence. Moves the keys from {@code from} on into a new state. */
+    /** Must be resident or prepared. Moves the keys from {@code from} on into a new state. */
     RangeState splitOff(Key from, Changes changes);
 
     /** Ground only. Becomes resident with the rows of the two resident, saved states that it is a merge of. */
@@ -73,7 +144,7 @@ public interface RangeState {
         throw new UnsupportedOperationException("only ground merges");
     }
 
-    /** Needs residence. The keys that cut it into even parts. */
+    /** Must be resident or prepared. The keys that cut it into even parts. */
     List<Key> quantiles(int parts);
 
     /** The mark up to which everything present could in time be forgotten, or 0 if all has been. */

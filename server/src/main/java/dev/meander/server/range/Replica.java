@@ -75,6 +75,9 @@ public final class Replica implements Member {
     long savedGeneration;
 
     long usedNanos;
+
+    /** The number of the checkpoint that holds all rows from before its state was made or last evicted. */
+    long storedIn;
     /** Nothing has happened since a tick that found nothing to do, so it needs only a turn now and then. */
     boolean idle;
 
@@ -95,6 +98,7 @@ public final class Replica implements Member {
         this.span = Wire.span(descriptor);
         this.kind = RangeKind.of(descriptor);
         this.state = state;
+        this.storedIn = store.changes().number();
         this.status = status;
         this.raft = new Raft(
                 descriptor.getId(),
@@ -187,6 +191,11 @@ public final class Replica implements Member {
             memory.load(this);
         }
         return state.resident();
+    }
+
+    /** Whether its state can give its quantiles; if not, it will soon. */
+    boolean knowsQuantiles() {
+        return state.resident() || state.prepareQuantiles(memory.readsFor(this));
     }
 
     /** {@code repeatedMicros} is the part of the work that every server which the search needs has too. */
@@ -406,6 +415,7 @@ public final class Replica implements Member {
 
     void replaceState(RangeState next) {
         memory.cancel(this);
+        storedIn = store.changes().number();
         services.layout().write(() -> state = next);
     }
 

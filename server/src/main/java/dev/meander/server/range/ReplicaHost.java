@@ -48,6 +48,9 @@ interface ReplicaHost {
 
         void cancel(Replica replica);
 
+        /** For what the log or a home waits for. */
+        RangeState.Reads readsFor(Replica replica);
+
         /** Whether its rows are being read, so that it must not apply. */
         boolean isLoading(Replica replica);
 

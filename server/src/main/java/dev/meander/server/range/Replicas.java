@@ -89,7 +89,7 @@ public final class Replicas {
         this.table = new ReplicaTable(services, saved.removed());
         this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
         this.peers = new Peers(services, cadence, new PeersHost());
-        this.residency = new Residency(services, table, persistence);
+        this.residency = new Residency(services, table, persistence, disk);
         this.strain = new Strain(services, table, peers, residency::isImporting);
         this.snapshotSender = new SnapshotSender(services, persistence, residency);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
@@ -217,6 +217,21 @@ public final class Replicas {
                                 .anyMatch(node -> node != services.node() && peers.canLead(node)))
                 .anyMatch(replica -> replica.raft().isLeader()
                         || replica.descriptor().getReadersList().contains(replica.self()));
+    }
+
+    /** For what the log or a home waits for. */
+    public RangeState.Reads readsFor(Replica replica) {
+        return residency.readsFor(replica);
+    }
+
+    /** These wait behind no write, and no write behind them. Null if too many are waiting. */
+    public RangeState.@Nullable Reads readsForSearch(Replica replica) {
+        return residency.readsForSearch(replica);
+    }
+
+    /** See {@link Disk#bytesIn}. Any thread may ask. */
+    public long storedBytes(Span keys) {
+        return residency.storedBytes(keys);
     }
 
     /** Called when a range has been read into memory. */

@@ -1,12 +1,19 @@
 package dev.meander.server.range;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.meander.server.base.Counters.Event.PAGES_EVICTED;
 import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
 import static dev.meander.server.base.Counters.Event.RANGES_FILLED_ON_DISK;
 import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
+import static dev.meander.server.range.RangeState.Shortage.MIN_STAY_NANOS;
+import static java.util.Objects.requireNonNull;
 
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
+import dev.meander.server.range.RangeState.Shortage;
+import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import java.util.ArrayList;
@@ -16,16 +23,15 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps ranges' rows in memory within the budget: loads on first use, fills up in the background, evicts the coldest.
- * Room is made before a load begins, so a load that finds none waits.
+ * Keeps rows in memory within the budget. While there is ample room it loads whole ranges in the background. Otherwise each
+ * range reads the parts that it needs, and one hand goes round all ranges for them to give up what has not been used.
+ * Room is made before a read begins.
  */
 final class Residency implements ReplicaHost.Memory {
     private static final int MAX_READS = 2;
-
-    /** A range that has just been loaded stays this long, so that those who waited for it get their turn. */
-    private static final long MIN_STAY_NANOS = 20_000_000L;
 
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
@@ -36,6 +42,12 @@ final class Residency implements ReplicaHost.Memory {
     private static final int BYTES_PER_ITEM = 80;
 
     private static final double FILL_TO = 0.8;
+
+    /** However large the disk's indexes, this share of the budget is left for rows. */
+    private static final double LEAST_ROWS_SHARE = 1.0 / 8;
+
+    /** Pages in use are cut until so many would fill the budget. */
+    private static final int LEAST_PAGES = 2048;
     /** An import may go on a little after it counts as over. */
     private static final long IMPORT_TAIL_NANOS = 300_000_000L;
 
@@ -43,7 +55,10 @@ final class Residency implements ReplicaHost.Memory {
     private final ReplicaTable table;
     private final Persistence persistence;
 
+    private final Disk disk;
     private final long budget;
+    private final PartialReads forLogs;
+    private final PartialReads forSearches;
     /** Replicas that want their rows; with a loader once the read has begun, after which they must not apply. */
     private final Map<Replica, RangeState.Loader> reading = new LinkedHashMap<>();
 
@@ -69,12 +84,22 @@ final class Residency implements ReplicaHost.Memory {
 
     private long logBytes;
 
-    Residency(Services services, ReplicaTable table, Persistence persistence) {
+    /** The budget without the disk's indexes. */
+    private long rowBudget;
+
+    /** In the range that is next to shed rows. */
+    private Key hand = Key.FIRST;
+
+    Residency(Services services, ReplicaTable table, Persistence persistence, Disk disk) {
         this.services = services;
         this.table = table;
         this.persistence = persistence;
 
+        this.disk = disk;
         this.budget = services.settings().memoryBytes();
+        this.rowBudget = budget;
+        this.forLogs = new PartialReads(services, disk, new PartialBudget(), 0);
+        this.forSearches = new PartialReads(services, disk, new PartialBudget(), MIN_STAY_NANOS);
     }
 
     @Override
@@ -112,20 +137,39 @@ final class Residency implements ReplicaHost.Memory {
     @Override
     public boolean prepare(Replica replica, Command command, long nowNanos) {
         RangeState state = replica.state();
-        if ((state.resident() && !isWorthShedding(replica)) || state.needsRows(command)) {
-            if (!replica.use(nowNanos) && !isLoading(replica)) {
-                wanted.addFirst(replica);
-            }
-            return state.resident();
-        }
+        replica.usedNanos = nowNanos;
         if (state.resident()) {
-            evict(state);
+            if (!isWorthShedding(replica) || state.needsRows(command) || !state.mayEvict(shortage(true))) {
+                return true;
+            }
+            evict(replica);
             services.counters().count(RANGES_FILLED_ON_DISK);
         }
-        if (importing || imported.containsKey(replica)) {
+        if (isImportedInto(replica) && !state.needsRows(command)) {
             imported.put(replica, nowNanos);
         }
-        return true;
+        return state.prepare(command, readsFor(replica));
+    }
+
+    @Override
+    public RangeState.Reads readsFor(Replica replica) {
+        return new ReplicaReads(replica, forLogs);
+    }
+
+    RangeState.@Nullable Reads readsForSearch(Replica replica) {
+        replica.usedNanos = services.loop().nanos();
+        if (!imported.containsKey(replica)) {
+            loadIfRoom(replica);
+        }
+        return forSearches.isBehind() ? null : new ReplicaReads(replica, forSearches);
+    }
+
+    long storedBytes(Span keys) {
+        return disk.bytesIn(keys);
+    }
+
+    private boolean isImportedInto(Replica replica) {
+        return importing || imported.containsKey(replica);
     }
 
     /** The leader of a home looks up every name. */
@@ -157,7 +201,7 @@ final class Residency implements ReplicaHost.Memory {
     }
 
     private boolean fitsAmply(Replica replica) {
-        return used + loadBytes + snapshotBytes + estimate(replica.state().meta()) < budget * FILL_TO;
+        return used + loadBytes + snapshotBytes + estimate(replica.state().meta()) < rowBudget * FILL_TO;
     }
 
     /** What a range's rows will take, loaded or as a snapshot. */
@@ -192,6 +236,7 @@ final class Residency implements ReplicaHost.Memory {
     }
 
     void tick(long nowNanos) {
+        rowBudget = Math.max(budget - disk.indexBytes(), (long) (budget * LEAST_ROWS_SHARE));
         used = 0;
         logBytes = 0;
         for (Replica replica : table.all()) {
@@ -199,7 +244,7 @@ final class Residency implements ReplicaHost.Memory {
             logBytes += replica.raft().logBytes();
         }
         // Logs shrink only once they are applied or a snapshot is sent, so they must not take the room for that.
-        used += Math.min(logBytes, budget / 2);
+        used += Math.min(logBytes, rowBudget / 2);
         makeRoom(0);
         startReads();
         if (!importing) {
@@ -219,32 +264,64 @@ final class Residency implements ReplicaHost.Memory {
         }
     }
 
-    /** Evicts until so much more fits, and says whether it does. Ground goes first: writes fall evenly on all homes, so none of those is ever cold. */
+    /** Evicts until so much more fits, and says whether it does. Whole ranges go last, and of those the homes that are being written to. */
     private boolean makeRoom(long wantedBytes) {
-        long bytes = budget - loadBytes - snapshotBytes - wantedBytes;
+        long bytes = rowBudget - loadBytes - snapshotBytes - wantedBytes;
         long now = services.loop().nanos();
         staying.values().removeIf(loadedNanos -> now - loadedNanos > MIN_STAY_NANOS);
+        // The first round may only mark what has been used, and the second finds what has not been since.
+        for (int round = 0; round < 3 && used > bytes; round++) {
+            shed(bytes, shortage(round == 2));
+        }
         if (used <= bytes) {
             return true;
         }
+        Shortage urgent = shortage(true);
         List<Replica> coldestFirst = table.all().stream()
-                .filter(replica -> replica.state().memoryBytes() > 0 && !staying.containsKey(replica))
+                .filter(replica -> replica.state().memoryBytes() > 0
+                        && !staying.containsKey(replica)
+                        && replica.state().mayEvict(urgent))
                 .sorted(Comparator.comparing((Replica replica) ->
                                 replica.kind() == RangeKind.HOME && now - replica.usedNanos < WARM_HOME_NANOS)
                         .thenComparingLong(replica -> replica.usedNanos))
                 .toList();
         for (int i = 0; i < coldestFirst.size() && used > bytes; i++) {
-            RangeState state = coldestFirst.get(i).state();
-            used -= state.memoryBytes();
-            evict(state);
+            used -= coldestFirst.get(i).state().memoryBytes();
+            evict(coldestFirst.get(i));
             services.counters().count(RANGES_EVICTED);
         }
         return used <= bytes;
     }
 
-    private void evict(RangeState state) {
-        state.save(persistence.changes());
-        services.layout().write(state::evict);
+    /** Moves the hand on until no more than so much is used, but at most once round. */
+    private void shed(long bytes, Shortage shortage) {
+        for (int left = table.all().size(); left > 0 && used > bytes; left--) {
+            Replica next = table.ceiling(hand);
+            Replica replica = next != null ? next : requireNonNull(table.ceiling(Key.FIRST));
+            RangeState state = replica.state();
+            long before = state.memoryBytes();
+            if (before > 0 && !staying.containsKey(replica)) {
+                boolean wasResident = state.resident();
+                services.counters().add(PAGES_EVICTED, state.shed(used - bytes, shortage));
+                services.counters().add(RANGES_EVICTED, wasResident && !state.resident() ? 1 : 0);
+                used += state.memoryBytes() - before;
+            }
+            hand = used > bytes ? replica.span().end() : replica.span().start();
+        }
+    }
+
+    private Shortage shortage(boolean urgent) {
+        return new Shortage(
+                persistence.durableNumber(),
+                urgent,
+                Math.max(1 << 10, rowBudget / LEAST_PAGES),
+                services.loop().nanos());
+    }
+
+    private void evict(Replica replica) {
+        replica.state().save(persistence.changes());
+        replica.storedIn = persistence.changes().number();
+        services.layout().write(replica.state()::evict);
     }
 
     private void startReads() {
@@ -257,7 +334,7 @@ final class Residency implements ReplicaHost.Memory {
                 continue;
             }
             long bytes = estimate(replica.state().meta());
-            // What can never fit is let in alone, since a range must be in memory to be split.
+            // What can never fit is let in alone, since some commands need all the rows.
             if (!makeRoom(bytes) && (reads > 0 || !staying.isEmpty())) {
                 return;
             }
@@ -279,6 +356,7 @@ final class Residency implements ReplicaHost.Memory {
         reads--;
         loadBytes -= reservedBytes;
         if (reading.remove(replica, loader)) {
+            used -= replica.state().memoryBytes();
             services.layout().write(loader::install);
             used += replica.state().memoryBytes();
             staying.put(replica, services.loop().nanos());
@@ -292,5 +370,67 @@ final class Residency implements ReplicaHost.Memory {
         }
         startReads();
         fill();
+    }
+
+    private final class PartialBudget implements PartialReads.Budget {
+        @Override
+        public boolean makeRoom(long bytes) {
+            return Residency.this.makeRoom(bytes);
+        }
+
+        @Override
+        public void add(long reservedBytes, long usedBytes) {
+            loadBytes += reservedBytes;
+            used += usedBytes;
+        }
+    }
+
+    private final class ReplicaReads implements RangeState.Reads {
+        private final Replica replica;
+        private final PartialReads queue;
+
+        ReplicaReads(Replica replica, PartialReads queue) {
+            this.replica = replica;
+            this.queue = queue;
+        }
+
+        @Override
+        public void loadWhole() {
+            if (!replica.use(nanos()) && !isLoading(replica) && !replica.isQuarantined()) {
+                wanted.addFirst(replica);
+            }
+        }
+
+        @Override
+        public void read(List<Span> spans, long bytes, long checkpoint, RangeState.Loader loader, Runnable ended) {
+            PartialReads.Request request =
+                    new PartialReads.Request(replica, replica.state(), spans, bytes, loader, ended);
+            persistence.whenDurable(Math.max(checkpoint, replica.storedIn), () -> queue.add(request));
+        }
+
+        @Override
+        public Span blocksAround(Span keys) {
+            return disk.blocksAround(keys);
+        }
+
+        @Override
+        public long bytesIn(Span keys) {
+            return disk.bytesIn(keys);
+        }
+
+        @Override
+        public void wake() {
+            replica.wake();
+        }
+
+        @Override
+        public boolean isImporting() {
+            return isImportedInto(replica);
+        }
+
+        @Override
+        public long nanos() {
+            return services.loop().nanos();
+        }
     }
 }

@@ -58,8 +58,8 @@ final class SplitPolicy {
 
         RangeState state();
 
-        /** Whether its rows are in memory; if not, they will be soon. */
-        boolean use(long nowNanos);
+        /** Whether its state can give its quantiles; if not, it will soon. */
+        boolean knowsQuantiles();
 
         /** The limits that hold for it now. */
         Policy policy();
@@ -185,7 +185,7 @@ final class SplitPolicy {
     /** Where to split now; usually nowhere. */
     List<Key> choose(long nowNanos, double readMicros) {
         double size = fullness();
-        if (size > 1 && range.state().items() > 1 && range.use(nowNanos)) {
+        if (size > 1 && range.state().items() > 1 && range.knowsQuantiles()) {
             services.counters().count(SPLITS_BY_SIZE);
             return cutItems(ways(size, MAX_WAYS));
         }
@@ -218,7 +218,7 @@ final class SplitPolicy {
     /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */
     List<Key> byLoad(int wanted, long nowNanos, double readMicros) {
         long items = range.state().items();
-        if (kind != RangeKind.GROUND || items < 2 * MIN_ITEMS_PER_HOT_PART || !range.use(nowNanos)) {
+        if (kind != RangeKind.GROUND || items < 2 * MIN_ITEMS_PER_HOT_PART || !range.knowsQuantiles()) {
             return List.of();
         }
         coolNanos = nowNanos;

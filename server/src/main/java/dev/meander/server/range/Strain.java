@@ -128,8 +128,8 @@ public final class Strain {
             }
 
             @Override
-            public boolean use(long nowNanos) {
-                return replica.use(nowNanos);
+            public boolean knowsQuantiles() {
+                return replica.knowsQuantiles();
             }
 
             @Override

@@ -44,9 +44,11 @@ class NewcomersTest {
         resident.loader().install();
         ground.loader().install();
         ground.evict();
+        ColdRange cold = new ColdRange(ground);
+        cold.importing = true;
         for (int copy = 0; copy < 2; copy++) {
             resident.apply(arrival(5, true), new Changes());
-            ground.apply(arrival(5, true), new Changes());
+            cold.apply(arrival(5, true), () -> {});
         }
         assertThat(ground.meta()).isEqualTo(resident.meta());
 

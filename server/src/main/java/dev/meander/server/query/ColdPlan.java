@@ -1,0 +1,97 @@
+package dev.meander.server.query;
+
+import dev.meander.geo.Area;
+import dev.meander.geo.Cells;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.geo.Vicinity;
+import dev.meander.server.ground.GroundState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses what to read from the disk for a search that has stopped at absent keys. It halves the absent ground in the area
+ * until the pieces are a block or so, and takes them in the order in which the search would come to them, up to an
+ * allowance of bytes. All that guides it is the index of the disk's blocks, which is in memory.
+ */
+final class ColdPlan {
+    /** Smaller pieces would fetch the same blocks. */
+    private static final int LEAST_PIECE_BYTES = 6 << 10;
+
+    private static final int PIECES_PER_ALLOWANCE = 8;
+
+    /** Bounds the work, under the range's lock, to a few milliseconds. */
+    private static final int MAX_STEPS = 512;
+
+    private record Piece(GroundState range, Span keys, double meters) {}
+
+    private final Area area;
+    private final @Nullable Circle centre;
+    private final ToLongFunction<Span> storedBytes;
+    private final PriorityQueue<Piece> pieces =
+            new PriorityQueue<>(Comparator.comparingDouble(Piece::meters).thenComparing(piece -> piece.keys.start()));
+
+    /** @param nearestFirst false for key order */
+    ColdPlan(Area area, boolean nearestFirst, ToLongFunction<Span> storedBytes) {
+        this.area = area;
+        this.centre = nearestFirst && area instanceof Vicinity near ? near.circle() : null;
+        this.storedBytes = storedBytes;
+    }
+
+    /** Lets it choose among these keys of a range that the search holds. */
+    void offer(GroundState range, Span keys) {
+        for (Span covered : area.covering()) {
+            add(range, covered.intersect(keys));
+        }
+    }
+
+    /** @param blocker where the search stopped. Some of it is always chosen, so that the search gets further. */
+    List<Span> choose(Span blocker, long allowance) {
+        long pieceBytes = Math.max(LEAST_PIECE_BYTES, allowance / PIECES_PER_ALLOWANCE);
+        SpanSet chosen = new SpanSet();
+        long left = allowance;
+        for (int step = 0; step < MAX_STEPS && left > 0 && !pieces.isEmpty(); step++) {
+            Piece piece = pieces.remove();
+            long bytes = storedBytes.applyAsLong(piece.keys);
+            Key middle = bytes > pieceBytes ? middle(piece.keys) : null;
+            if (middle == null) {
+                chosen.add(piece.keys);
+                left -= bytes;
+            } else {
+                add(piece.range, new Span(piece.keys.start(), middle));
+                add(piece.range, new Span(middle, piece.keys.end()));
+            }
+        }
+        if (chosen.isEmpty() || (centre == null && !chosen.overlaps(blocker))) {
+            chosen.add(head(blocker, allowance));
+        }
+        return chosen.spans();
+    }
+
+    private void add(GroundState range, Span keys) {
+        if (keys.isEmpty() || !range.lacksAny(keys)) {
+            return;
+        }
+        double meters = centre == null ? 0 : centre.minDistanceMeters(keys);
+        if (centre != null && area instanceof Circle ? meters <= centre.radiusMeters() : area.meets(keys)) {
+            pieces.add(new Piece(range, keys, meters));
+        }
+    }
+
+    private Span head(Span keys, long bytes) {
+        Key middle = storedBytes.applyAsLong(keys) > bytes ? middle(keys) : null;
+        return middle == null ? keys : head(new Span(keys.start(), middle), bytes);
+    }
+
+    /** The roundest key inside, so that the halves are cells or halves of cells. Null for a single key. */
+    private static @Nullable Key middle(Span keys) {
+        Key end = keys.end();
+        Key last = end.hash() == 0 ? new Key(end.cell() - 1, Long.MAX_VALUE) : new Key(end.cell(), end.hash() - 1);
+        return keys.start().isBefore(last) ? Cells.coarseBetween(keys.start(), last) : null;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Read.Kind;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Result;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Eight times as much data as {@code memory.mb}, in ranges of some 100 items. The client's checker judges every answer. */
+class ColdGroundScenarioTest {
+    private static final int ITEMS = 4000;
+    private static final int VALUE_BYTES = 4000;
+
+    private final Stage stage = new Stage(1, 3, Map.of("memory.mb", "2", "notes.retention-ms", "2000"));
+    private final SimClient reader = stage.cluster.addClient(UnaryOperator.identity());
+
+    @BeforeEach
+    void fill() {
+        for (int i = 0; i < ITEMS; i++) {
+            put(i);
+        }
+        stage.rest();
+    }
+
+    @Test
+    void searchesWritesAndSplitsReadBlocksAndLoadNoRange() {
+        long loaded = count("ranges_loaded");
+        long reads = count("block_reads");
+        for (int i = 0; i < 200; i++) {
+            Area.Circle around = new Area.Circle(stage.town.place(), 100_000);
+            Result result = reader.readNow(new Question(Kind.SEARCH, around, List.of(), null, 3, true, true));
+            assertThat(result.hits()).hasSize(3);
+        }
+        assertThat(count("block_reads") - reads).isBetween(100L, 600L);
+
+        long splits = count("splits_by_size");
+        for (int i = 0; i < 1000; i++) {
+            put(i % 2 == 0 ? i : ITEMS + i);
+        }
+        stage.world.runFor(5 * SECONDS);
+        assertThat(count("splits_by_size")).isGreaterThan(splits);
+        assertThat(count("ranges_loaded")).isEqualTo(loaded);
+        stage.finish();
+    }
+
+    private void put(int number) {
+        Edit edit = new Edit(Stage.bike(number), stage.town.place(), VALUE_BYTES, Condition.NONE);
+        assertThat(stage.client.writeNow(edit).error()).isNull();
+    }
+
+    private long count(String event) {
+        return stage.cluster.running().stream()
+                .map(Machine::node)
+                .mapToLong(node -> node.counters().getOrDefault(event, 0L))
+                .sum();
+    }
+}
