@@ -7,6 +7,6 @@ import dev.meander.wire.Message;
 public interface CallMonitor {
     CallMonitor NONE = (_, _, _, _) -> {};
 
-    /** @param arrivedNanos when the request was read, by the loop's clock */
+    /** {@code arrivedNanos} is when the request was read, by the loop's clock. */
     void answered(Link link, Message request, Message reply, long arrivedNanos);
 }

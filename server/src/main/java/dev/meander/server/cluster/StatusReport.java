@@ -144,7 +144,8 @@ final class StatusReport {
             return "drained";
         }
         if (!server.up()) {
-            return server.silentMillis() < silenceNanos / Timing.MILLI ? "starting" : "down";
+            // A new leader of the control range has yet to hear from it, be it running or dead.
+            return server.silentMillis() < silenceNanos / Timing.MILLI ? "unknown" : "down";
         }
         return draining ? "draining" : server.hasRoom() ? "up" : "full";
     }
