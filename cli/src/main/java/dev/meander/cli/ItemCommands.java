@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -106,7 +107,9 @@ final class ItemCommands {
         final int save(Write bare, @Nullable String text, List<String> removed) throws IOException {
             byte[] value = value(text);
             Map<String, @Nullable Object> fields = new HashMap<>(Maps.transformValues(texts, Filter::valueOf));
-            removed.forEach(name -> fields.put(name, null));
+            for (String name : removed) {
+                checkArgument(fields.put(name, null) == null, "the field %s is both set and removed", name);
+            }
             Write write = (value == null ? bare : bare.value(value)).fields(fields);
             Outcome outcome = send(ttlSeconds == null ? write : write.ttlSeconds(ttlSeconds));
             if (json) {

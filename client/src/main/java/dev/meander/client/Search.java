@@ -102,7 +102,7 @@ public final class Search {
         return new Search(spec.nearest(limit));
     }
 
-    /** The page after the one whose {@link Answer#next} this is. The search needs a limit, and the same centre. */
+    /** The page after the one whose {@link Answer#next} this is. The search must already have its {@link #nearest limit}, and the same centre. */
     public Search after(String cursor) {
         if (spec.limit == 0) {
             throw Checks.invalid("a cursor needs a limit");

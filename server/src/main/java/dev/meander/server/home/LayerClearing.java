@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the rows under one cut off a home's disk, as its pages take them out of memory, and counts them. */
 final class LayerClearing {
+    @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Kept(byte[] name, HomeRow row) {}
 
     /** Of the names of the cut's layer. */

@@ -12,6 +12,8 @@ import dev.meander.server.base.Counters;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Patch;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
@@ -59,6 +61,30 @@ class GroundStateTest {
         assertThat(step(east, forwarded(patch))).isEqualTo(Result.DONE);
         // A deposed leader must not acknowledge the version that the patch had before it met a floor.
         assertThat(step(east, forwarded(patch.setVersion(2)))).isEqualTo(Result.SUPERSEDED);
+    }
+
+    @Test
+    void aDropTakesWhatItsHomesCutCoversAndNoLateArrivalBringsThatBack() {
+        step(ground, arrive(5, 10));
+
+        erase(4, 9);
+        assertThat(ground.items()).isEqualTo(1);
+        erase(5, 0);
+
+        assertThat(ground.items()).isZero();
+        assertThat(step(ground, arrive(5, 10))).isEqualTo(Result.BELOW_FLOOR);
+    }
+
+    /** With a cut for the bike's home, and another for the next. */
+    private void erase(long own, long next) {
+        DropStep.Builder step = DropStep.newBuilder()
+                .setKind(DropStep.Kind.ERASE)
+                .setDrop(Drop.newBuilder().setLayer("bikes"))
+                .addCuts(DropStep.HomeCut.newBuilder().setVersion(own))
+                .addCuts(DropStep.HomeCut.newBuilder()
+                        .setFrom(BIKE.homeKey().cell() + 1)
+                        .setVersion(next));
+        ground.apply(Command.newBuilder().setDrop(step).build(), new Changes());
     }
 
     @Test

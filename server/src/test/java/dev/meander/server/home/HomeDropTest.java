@@ -1,0 +1,123 @@
+package dev.meander.server.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.home.HomeState.Decision;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.Patch;
+import dev.meander.wire.Place;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Write;
+import org.junit.jupiter.api.Test;
+
+/** A home's part in a drop, with steps and writes that come late or twice. */
+class HomeDropTest {
+    private static final ItemName BIKE = ItemName.of("bikes".getBytes(UTF_8), "1".getBytes(UTF_8));
+    private static final long SECOND = 1_000_000;
+    private static final Drop DROP =
+            Drop.newBuilder().setLayer("bikes").setId(7).setStamp(10 * SECOND).build();
+
+    private final HomeState home = new HomeState(Span.HOMES, RangeMeta.getDefaultInstance());
+
+    HomeDropTest() {
+        home.loader().install();
+    }
+
+    @Test
+    void afterTheCutAPatchFindsNoItemAndAPutStillTakesTheOldCopyAway() {
+        finish(log(write(1, SECOND), 5));
+        step(DropStep.Kind.CUT);
+
+        Decision patch = log(write(1, 11 * SECOND).setPatch(Patch.newBuilder().setKeepValue(true)), 6);
+        assertThat(patch.result().getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
+        Decision put = log(write(1, 12 * SECOND).setIfAbsent(true), 6);
+        assertThat(put.existed()).isFalse();
+        assertThat(put.pending().change.getOrigin()).isEqualTo(5);
+        finish(put);
+
+        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isZero();
+        assertThat(home.items()).isEqualTo(1);
+    }
+
+    @Test
+    void theCutWaitsForAChangeUnderItWhichAFloorTurnsIntoADelete() {
+        finish(log(write(1, SECOND), 5));
+        Decision move = log(write(1, 2 * SECOND), 6);
+        assertThat(step(DropStep.Kind.CUT).getPending()).isTrue();
+
+        Change again = apply(HomeBatch.newBuilder().addAgain(place(move))).pending().change;
+
+        assertThat(again.getDeleted()).isTrue();
+        assertThat(again.getOrigin()).isEqualTo(5);
+        assertThat(home.report(DROP).getPending()).isFalse();
+        assertThat(home.items()).isZero();
+    }
+
+    @Test
+    void aDropThatComesAgainDeletesNothingMoreEvenOnceItIsForgotten() {
+        step(DropStep.Kind.CUT);
+        step(DropStep.Kind.CLEAR);
+        finish(log(write(1, 11 * SECOND), 5));
+
+        step(DropStep.Kind.CUT);
+        step(DropStep.Kind.CLEAR);
+        home.apply(Command.newBuilder().setForget(home.unforgottenMark()).build(), new Changes());
+        assertThat(home.meta().getCutsList()).isEmpty();
+        assertThat(step(DropStep.Kind.CUT).hasCut()).isFalse();
+        step(DropStep.Kind.CLEAR);
+
+        assertThat(home.items()).isEqualTo(1);
+    }
+
+    @Test
+    void noRepeatOfAWriteBringsADroppedItemBack() {
+        finish(log(write(1, SECOND), 5));
+        Decision recent = log(write(2, 9 * SECOND), 6);
+        finish(recent);
+        step(DropStep.Kind.CUT);
+        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isEqualTo(1);
+
+        assertThat(log(write(1, SECOND), 5).result().getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+        assertThat(log(write(2, 9 * SECOND), 6).result()).isEqualTo(recent.result());
+        assertThat(home.items()).isZero();
+    }
+
+    private static Write.Builder write(long client, long stamp) {
+        return Write.newBuilder().setName(BIKE.toWire()).setClient(client).setStamp(stamp);
+    }
+
+    private static Place place(Decision decision) {
+        return Place.newBuilder().setVersion(decision.result().getVersion()).build();
+    }
+
+    private Decision log(Write.Builder write, long cell) {
+        return apply(HomeBatch.newBuilder().addWrites(write).addCells(cell));
+    }
+
+    private void finish(Decision decision) {
+        home.apply(
+                Command.newBuilder()
+                        .setHome(HomeBatch.newBuilder().addDone(place(decision)))
+                        .build(),
+                new Changes());
+    }
+
+    private Decision apply(HomeBatch.Builder batch) {
+        return ((Decision[]) home.apply(Command.newBuilder().setHome(batch).build(), new Changes()))[0];
+    }
+
+    private DropStepReply step(DropStep.Kind kind) {
+        DropStep.Builder step = DropStep.newBuilder().setKind(kind).setDrop(DROP);
+        return (DropStepReply) home.apply(Command.newBuilder().setDrop(step).build(), new Changes());
+    }
+}
