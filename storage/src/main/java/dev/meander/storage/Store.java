@@ -152,6 +152,7 @@ final class Store {
     /** As {@link #read}, but on any thread, and of whichever commit is the latest when the read begins. */
     void readStored(List<Span> spans, Disk.RowReader reader, Runnable done, Runnable damaged) {
         workers.readBlocks(() -> {
+            spans.stream().filter(Span.GROUND::overlaps).forEach(_ -> sweep.countRead());
             CommittedRuns held = committed;
             while (!held.enter()) {
                 held = committed;

@@ -4,6 +4,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
 /**
@@ -35,6 +36,12 @@ final class Sweep {
     private static final long LEAST_PAUSE_NANOS = 30_000_000_000L;
 
     private static final int PAUSE_PER_WORK = 10;
+
+    /** Sweeping so much costs about as much as one small read does that must visit several runs. */
+    private static final int BYTES_PER_READ = 64 << 10;
+
+    /** Of spans of cold ground, since the last sweep began. */
+    private final LongAdder reads = new LongAdder();
 
     private final RandomGenerator random;
     private final long leastSliceBytes;
@@ -71,6 +78,11 @@ final class Sweep {
         liveBytes = bytes;
     }
 
+    /** Any thread may call it. */
+    void countRead() {
+        reads.increment();
+    }
+
     /** Has every run written anew, however few rows are dead. */
     void demand() {
         demanded = true;
@@ -85,6 +97,11 @@ final class Sweep {
         if (nowNanos - pauseEndNanos < 0 || top(runs) == runs.list().size()) {
             dead = Math.min(dead, added(runs) + Math.max(0, liveBytesWhenBegun - liveBytes));
         }
+        if (reads.sum() * BYTES_PER_READ >= runs.bytes()) {
+            // The rows of one place lie in every newer run, and each costs a read. So those rows are as bad as dead
+            // ones.
+            dead = Math.max(dead, nowNanos - pauseEndNanos < 0 ? 0 : added(runs));
+        }
         return demanded || dead >= Math.max(leastSliceBytes / 4.0, share * (runs.bytes() - dead));
     }
 
@@ -96,6 +113,7 @@ final class Sweep {
     void begun(long nowNanos) {
         begunNanos = nowNanos;
         demanded = false;
+        reads.reset();
         sweptBytes = 0;
         share = random.nextDouble(LEAST_SHARE, MOST_SHARE);
         liveBytesWhenBegun = liveBytes == Long.MAX_VALUE ? liveBytesWhenBegun : liveBytes;

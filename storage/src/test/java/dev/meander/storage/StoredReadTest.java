@@ -7,7 +7,9 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -72,6 +74,29 @@ class StoredReadTest {
             assertThatThrownBy(() -> read(driver, List.of(Span.of(new Key(1L << 40, 0)))))
                     .isInstanceOf(DamagedDiskException.class);
             assertThat(driver.damage).hasSize(1);
+        }
+    }
+
+    @Test
+    void runsThatKeepBeingReadTogetherAreSweptThoughNoRowIsDead() throws IOException {
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            for (int run = 1; run <= 5; run++) {
+                Changes changes = new Changes();
+                for (int cell = 0; cell < 100; cell++) {
+                    changes.putRow(new Key(cell, run), NAME, new byte[1000]);
+                }
+                changes.estimateLive(500, 600_000);
+                driver.checkpoint(changes);
+            }
+            Path first = dir.resolve("data/runs/1.run");
+            assertThat(driver.runUntil(() -> Files.notExists(first), Duration.ofSeconds(1)))
+                    .isFalse();
+            for (int cell = 0; cell < 10; cell++) {
+                assertThat(read(driver, List.of(new Span(new Key(cell, 0), new Key(cell + 1, 0)))))
+                        .hasSize(5);
+            }
+            assertThat(driver.runUntil(() -> Files.notExists(first), Duration.ofSeconds(30)))
+                    .isTrue();
         }
     }
 
