@@ -2,7 +2,6 @@ package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import java.util.Base64;
 import java.util.regex.Pattern;
@@ -15,7 +14,6 @@ import java.util.regex.Pattern;
 final class Guard {
     private static final String BINARY = "'base64:";
     private static final Pattern RISKY = Pattern.compile("'++base64:|'*+(?:[\\t\\r]|\\s*+[=+\\-@＝＋－＠])");
-    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t|").precomputed();
     private static final Pattern INNER_FORMULA = Pattern.compile("[,;\\t|] *+[=+\\-@＝＋－＠]");
     private static final Pattern NUMBER = Pattern.compile("'*+[+-]\\d++(?:\\.\\d++)?");
 
@@ -35,7 +33,10 @@ final class Guard {
 
     /** Whether a spreadsheet that splits at some other separator too would find a formula in the unquoted cell. */
     static boolean needsQuotes(String cell) {
-        return SEPARATORS.matchesAnyOf(cell) && INNER_FORMULA.matcher(cell).find();
+        // Four vectorised searches are quicker than one that looks up each character.
+        boolean separated =
+                cell.indexOf(',') >= 0 || cell.indexOf(';') >= 0 || cell.indexOf('\t') >= 0 || cell.indexOf('|') >= 0;
+        return separated && INNER_FORMULA.matcher(cell).find();
     }
 
     private static String encode(byte[] bytes) {
