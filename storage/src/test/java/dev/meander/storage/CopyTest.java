@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 class CopyTest {
     private static final byte[] NAME = {1};
     private static final Span SPAN = new Span(new Key(10, 0), new Key(20, 0));
-    private static final Runnable NEVER_FULL = () -> fail("the disk is full");
 
     @TempDir
     Path dir;
@@ -78,6 +77,10 @@ class CopyTest {
         }
     }
 
+    private static void full() {
+        fail("the disk is full");
+    }
+
     private long runFiles() throws IOException {
         try (Stream<Path> files = Files.list(dir.resolve("data/runs"))) {
             return files.count();
@@ -86,10 +89,10 @@ class CopyTest {
 
     private static Disk.Stage staged(Driver driver, boolean finished) {
         Disk.Stage stage = driver.disk.stage(SPAN);
-        driver.await(done -> stage.add(rows(2, 12), done, NEVER_FULL));
-        driver.await(done -> stage.add(rows(2, 15, 16), done, NEVER_FULL));
+        driver.await(done -> stage.add(rows(2, 12), done, CopyTest::full));
+        driver.await(done -> stage.add(rows(2, 15, 16), done, CopyTest::full));
         if (finished) {
-            driver.await(done -> stage.finish(done, NEVER_FULL));
+            driver.await(done -> stage.finish(done, CopyTest::full));
         }
         return stage;
     }

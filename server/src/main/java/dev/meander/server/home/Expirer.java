@@ -25,9 +25,15 @@ final class Expirer {
     /** Starts deletes until so many are running. */
     void tick(int most) {
         long expired = home.services.wallClock().expiredMillis();
-        if (expired == 0 || !home.state.mayBeDue(expired) || running.size() >= most || !home.isReady()) {
-            return;
+        if (expired != 0 && home.state.mayBeDue(expired) && running.size() < most) {
+            delete(expired, most);
         }
+        if (expired != 0 && running.size() < most) {
+            home.findExpired(expired);
+        }
+    }
+
+    private void delete(long expired, int most) {
         List<ItemName> due = new ArrayList<>();
         nextKey = home.state.table().due(nextKey, expired, name -> {
             ItemName item = new ItemName(name);

@@ -12,7 +12,6 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ final class HomeLeader {
     final HomeState state;
     final HomeLog log;
 
+    private final HomeReads reads;
     private final Replica replica;
     private final Leadership leadership;
     private final Span span;
@@ -45,10 +45,17 @@ final class HomeLeader {
     private boolean resumed;
     private boolean ended;
 
-    HomeLeader(Services services, Replicas replicas, GroundCaller ground, Replica replica, Leadership leadership) {
+    HomeLeader(
+            Services services,
+            Replicas replicas,
+            GroundCaller ground,
+            HomeReads reads,
+            Replica replica,
+            Leadership leadership) {
         this.services = services;
         this.replicas = replicas;
         this.ground = ground;
+        this.reads = reads;
         this.replica = replica;
         this.leadership = leadership;
         this.state = (HomeState) replica.state();
@@ -66,7 +73,7 @@ final class HomeLeader {
     }
 
     void submit(Request request) {
-        if (!early.isEmpty() || !isReady()) {
+        if (!resumed) {
             early.add(request);
             return;
         }
@@ -80,7 +87,7 @@ final class HomeLeader {
         }
     }
 
-    /** Takes up what had to wait for the log or for the rows. */
+    /** Takes up what had to wait for the log. */
     void proceed() {
         if (!resumed && replica.applied() >= inheritedIndex) {
             resumed = true;
@@ -93,7 +100,7 @@ final class HomeLeader {
                 turn.drive(pending);
             });
         }
-        if (!early.isEmpty() && isReady()) {
+        if (!early.isEmpty() && resumed) {
             List<Request> waiting = List.copyOf(early);
             early.clear();
             waiting.forEach(this::submit);
@@ -112,7 +119,9 @@ final class HomeLeader {
 
     /** Starts to delete items that have expired, until so many such deletes are running. */
     void expire(int most) {
-        expirer.tick(most);
+        if (resumed) {
+            expirer.tick(most);
+        }
     }
 
     void end() {
@@ -125,15 +134,21 @@ final class HomeLeader {
         turns.values().forEach(turn -> turn.abandon(misrouted));
     }
 
-    /** The writes that the turn leaves behind wait for the home's rows. */
-    void ended(Turn turn, Collection<Request> unstarted) {
+    void ended(Turn turn) {
         turns.remove(turn.name);
-        early.addAll(unstarted);
     }
 
-    /** Asking has the rows loaded. */
-    boolean isReady() {
-        return resumed && replica.use(services.loop().nanos());
+    void fetch(ItemName name, HomeReads.Waiter waiter) {
+        reads.fetch(replica, name, waiter);
+    }
+
+    /** Brings into memory the rows that have expired by this time, a few at a call. */
+    void findExpired(long millis) {
+        reads.patrolExpiries(replica, millis);
+    }
+
+    Failure notLeader() {
+        return replica.notLeader();
     }
 
     static WriteResult failed(Failure failure) {

@@ -84,9 +84,20 @@ final class HomePage {
 
     HomeRow get(long key, byte[] name) {
         int at = find(key, name);
-        return at < 0 || rows.cell(at) == REMOVED
-                ? HomeRow.ABSENT
-                : new HomeRow(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
+        return at < 0 || rows.cell(at) == REMOVED ? HomeRow.ABSENT : row(at);
+    }
+
+    private HomeRow row(int at) {
+        return new HomeRow(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
+    }
+
+    void sift(HomeTable.Sieve sieve, BiConsumer<ItemName, HomeRow> action) {
+        for (int at = 0; at < rows.end(); at = rows.next(at)) {
+            if (rows.cell(at) != REMOVED
+                    && sieve.keeps(Math.max(rows.version(at), receipts.newestOf(at)), exists(at), deadlines.of(at))) {
+                action.accept(new ItemName(rows.name(at)), row(at));
+            }
+        }
     }
 
     void put(long key, byte[] name, HomeRow row) {
@@ -103,7 +114,7 @@ final class HomePage {
         }
         rows.set(at, row.cell(), row.version());
         deadlines.set(at, row.deadline());
-        if (!row.exists() && row.receipts().isEmpty()) {
+        if (!row.exists() && row.receipts().isEmpty() && row.version() != 0) {
             receipts.remind(at);
         }
     }
@@ -142,11 +153,14 @@ final class HomePage {
     }
 
     /**
-     * Expired receipts may stay on disk, where they mean nothing, but a row that was there only for them is deleted.
+     * Expired receipts may stay on disk, where they mean nothing, but a row that was there only for them is deleted, unless it is newer.
      */
     void sweep(long forgotten, Changes changes) {
         receipts.expire(forgotten, at -> {
-            if (rows.cell(at) == HomeRow.NOWHERE && !receipts.has(at)) {
+            boolean bare = rows.cell(at) == HomeRow.NOWHERE && !receipts.has(at);
+            if (bare && rows.version(at) > forgotten) {
+                receipts.remind(at);
+            } else if (bare) {
                 byte[] name = rows.name(at);
                 changes.deleteRow(new Key(keyOf(name), 0), name);
                 rows.set(at, REMOVED, 0);
@@ -163,7 +177,7 @@ final class HomePage {
         for (int at = 0; at < rows.end(); at = rows.next(at)) {
             if (rows.cell(at) != REMOVED && rows.isOfLayer(at, clearing.prefix)) {
                 int address = at;
-                HomeRow old = new HomeRow(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
+                HomeRow old = row(at);
                 HomeRow row = clearing.clear(old, rows.nameBytes(at), () -> rows.name(address));
                 receipts.replace(at, row == null ? List.of() : row.receipts());
                 deadlines.set(at, row == null ? 0 : row.deadline());

@@ -70,6 +70,19 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
         return new HomeRow(cell, version, deadline, others);
     }
 
+    /**
+     * Without the receipts up to this version. The row of a deleted item keeps them, so that the sweep comes to delete it from
+     * the disk.
+     */
+    HomeRow asLoaded(long expired) {
+        return exists() ? with(liveReceipts(expired, null)) : this;
+    }
+
+    /** That of its last change, be it only to a receipt. */
+    long newestVersion() {
+        return receipts.stream().mapToLong(Receipt::version).reduce(version, Math::max);
+    }
+
     public boolean exists() {
         return cell != NOWHERE;
     }

@@ -1,5 +1,6 @@
 package dev.meander.server.home;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +26,7 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
 public final class HomeState implements RangeState {
-    private static final int SWEEP_PAGES = 32;
     /** A change whose ground stays down must not keep every later receipt of its home for good. */
     private static final long MAX_HELD_BACK_MICROS = 30_000_000;
 
@@ -71,7 +72,7 @@ public final class HomeState implements RangeState {
     }
 
     private Span span;
-    private @Nullable HomeTable table;
+    private final HomeRows rows;
     private @Nullable LayerCounts counts;
     private final PendingChanges pending = new PendingChanges();
 
@@ -83,17 +84,20 @@ public final class HomeState implements RangeState {
     /** How many items have a deadline. */
     private long expiring;
 
-    /** While the rows are not in memory: none has an earlier deadline. */
-    private long earliestDeadline;
-
     /** Receipts up to this version have expired, so a write stamped below it may be a repeat that nobody can tell. */
     private long forgotten;
 
-    private long sweptFor;
-    private long sweepAt = Long.MAX_VALUE;
+    /** How many names the next entry waits for. */
+    private int awaited;
 
+    /** With no rows in memory. */
     public HomeState(Span span, RangeMeta meta) {
-        this.span = span;
+        this(new HomeRows(span, meta.getMark()), meta);
+    }
+
+    private HomeState(HomeRows rows, RangeMeta meta) {
+        this.span = rows.span();
+        this.rows = rows;
         this.items = meta.getItems();
         this.bytes = meta.getBytes();
         this.highestVersion = meta.getMark();
@@ -105,8 +109,18 @@ public final class HomeState implements RangeState {
                 .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
     }
 
+    HomeRows rows() {
+        return rows;
+    }
+
+    /** It has all that memory holds, which is the truth for the names that {@link HomeRows#knows}. */
     HomeTable table() {
-        return requireNonNull(table, "not resident");
+        return rows.table();
+    }
+
+    /** Takes a row that has been read from the disk, or {@link HomeRow#ABSENT}. */
+    void offer(ItemName name, HomeRow row) {
+        rows.offer(name, row, forgotten);
     }
 
     List<Pending> pending() {
@@ -120,17 +134,29 @@ public final class HomeState implements RangeState {
         return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
     }
 
-    /** Changes that are logged count, whether or not the ground has followed yet. */
+    boolean knowsCounts() {
+        return counts == null ? rows.isWhole() : counts.isKnown();
+    }
+
+    /** Changes that are logged count, whether or not the ground has followed yet. Unless they are known, a census must begin now. */
     LayerCounts counts() {
         if (counts == null) {
-            counts = new LayerCounts(table(), span);
+            counts = rows.isWhole() ? new LayerCounts(table(), span) : new LayerCounts();
         }
         return counts;
     }
 
-    /** False if no item has a deadline up to this time. Needs no rows. */
+    void forgetCounts() {
+        counts = null;
+    }
+
+    boolean hasExpiring() {
+        return expiring > 0;
+    }
+
+    /** False if no item in memory has a deadline up to this time. */
     boolean mayBeDue(long millis) {
-        return expiring > 0 && (table == null ? earliestDeadline : table.earliestDeadline()) <= millis;
+        return expiring > 0 && table().earliestDeadline() <= millis;
     }
 
     /** Whether a drop has deleted this version of the item, though its row may still be here and on the ground. */
@@ -169,13 +195,53 @@ public final class HomeState implements RangeState {
         return highestVersion;
     }
 
+    /** All of them, that is. Other commands read the rows that they name. */
     @Override
     public boolean needsRows(Command command) {
-        if (command.hasDrop()) {
-            return command.getDrop().getKind() == DropStep.Kind.CLEAR;
+        return command.hasSplit()
+                || command.getHome().hasMend()
+                || (command.hasDrop() && command.getDrop().getKind() == DropStep.Kind.CLEAR);
+    }
+
+    @Override
+    public boolean prepare(Command command, Reads reads) {
+        if (needsRows(command)) {
+            reads.loadWhole();
+            return false;
         }
-        HomeBatch batch = command.getHome();
-        return !command.hasForget() && (!batch.getFresh() || batch.getAgainCount() > 0);
+        if (awaited > 0) {
+            return false;
+        }
+        List<ItemName> names = namesToRead(command.getHome());
+        List<ItemName> missing =
+                names.stream().filter(name -> !rows.knows(name)).toList();
+        if (missing.isEmpty()) {
+            return true;
+        }
+        rows.pin(names);
+        awaited = missing.size();
+        RowLookup.begin(this, missing, reads, found -> {
+            awaited -= found.size();
+            if (awaited == 0) {
+                reads.wake();
+            }
+        });
+        return false;
+    }
+
+    private List<ItemName> namesToRead(HomeBatch batch) {
+        List<ItemName> names = new ArrayList<>();
+        if (!batch.getFresh()) {
+            batch.getWritesList().forEach(write -> names.add(ItemName.of(write.getName())));
+        }
+        for (Place again : batch.getAgainList()) {
+            Pending change = pending.get(again.getVersion());
+            if (change != null) {
+                names.add(change.name);
+            }
+        }
+        names.removeIf(name -> !span.contains(name.homeKey()));
+        return names;
     }
 
     /** Returns a decision for each of the batch's {@code again}, then for each of its writes. */
@@ -191,6 +257,7 @@ public final class HomeState implements RangeState {
             return report(command.getDrop().getDrop());
         }
         HomeBatch batch = command.getHome();
+        rows.pin(List.of());
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
         }
@@ -204,9 +271,7 @@ public final class HomeState implements RangeState {
         }
         ItemName[] names = new ItemName[batch.getWritesCount()];
         Arrays.setAll(names, i -> ItemName.of(batch.getWrites(i).getName()));
-        if (table != null) {
-            table.prefetch(names);
-        }
+        table().prefetch(names);
         for (int i = 0; i < names.length; i++) {
             decisions[again + i] = span.contains(names[i].homeKey())
                     ? decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes)
@@ -230,17 +295,19 @@ public final class HomeState implements RangeState {
             bytes -= clearing.nameBytes;
             expiring -= clearing.expiring;
             if (counts != null) {
-                counts.remove(drop.getLayer(), clearing.items);
+                counts.add(drop.getLayer(), -clearing.items);
             }
             cuts.put(cut.toBuilder()
                     .setCleared(nextVersion(0))
                     .setDeleted(clearing.items)
                     .build());
+            rows.changedBefore(highestVersion);
         }
     }
 
     private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
-        HomeRow row = table == null ? HomeRow.ABSENT : table.get(name);
+        checkState(batch.getFresh() || rows.knows(name), "a row is not in memory");
+        HomeRow row = table().get(name);
         if (!batch.getFresh() && pending.of(name, row) != null) {
             return MISROUTED;
         }
@@ -389,7 +456,7 @@ public final class HomeState implements RangeState {
                             row.liveReceipts(forgotten, sweep)),
                     changes);
         }
-        highestVersion = Math.max(highestVersion, mend.getMark());
+        rows.changedBefore(nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
     }
 
@@ -407,11 +474,7 @@ public final class HomeState implements RangeState {
         }
         bytes += (long) grown * name.bytes().length;
         Key key = name.homeKey();
-        if (table != null) {
-            table.put(key.cell(), name.bytes(), row);
-        } else if (row.deadline() != 0) {
-            earliestDeadline = Math.min(earliestDeadline, row.deadline());
-        }
+        table().put(key.cell(), name.bytes(), row);
         changes.putRow(key, name.bytes(), row.encode());
     }
 
@@ -433,16 +496,13 @@ public final class HomeState implements RangeState {
 
     @Override
     public void tidy(Changes changes) {
-        if (table == null) {
-            return;
-        }
-        if (sweepAt >= span.end().cell() && sweptFor < forgotten) {
-            sweptFor = forgotten;
-            sweepAt = span.start().cell();
-        }
-        for (int i = 0; i < SWEEP_PAGES && sweepAt < span.end().cell(); i++) {
-            sweepAt = table.sweep(sweepAt, forgotten, changes);
-        }
+        rows.sweep(forgotten, changes);
+    }
+
+    @Override
+    public Runnable checkpointed() {
+        long version = highestVersion;
+        return () -> rows.saved(version);
     }
 
     @Override
@@ -470,14 +530,14 @@ public final class HomeState implements RangeState {
 
     @Override
     public boolean resident() {
-        return table != null;
+        return rows.isWhole();
     }
 
     @Override
     public Loader loader() {
         HomeTable loaded = new HomeTable(span.start().cell(), span.end().cell());
-        long rows = items;
-        long expired = forgotten;
+        long expected = items;
+        long expired = Math.min(forgotten, rows.clean());
         return new Loader() {
             boolean sized;
 
@@ -485,38 +545,45 @@ public final class HomeState implements RangeState {
             public void row(Key key, byte[] name, byte[] value) {
                 if (!sized) {
                     sized = true;
-                    loaded.presize(rows);
+                    loaded.presize(expected);
                 }
-                HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
-                // The row of a deleted item keeps its receipts, so that the sweep comes to delete it from the disk.
-                loaded.put(key.cell(), name, row.exists() ? row.with(row.liveReceipts(expired, null)) : row);
+                loaded.put(
+                        key.cell(), name, HomeRow.decode(ByteBuffer.wrap(value)).asLoaded(expired));
             }
 
             @Override
             public void install() {
-                table = loaded;
-                counts = null;
-                sweptFor = 0;
+                rows.setWhole(loaded);
             }
         };
     }
 
+    /** Rows that are not on the disk yet stay, so no read ever waits for a checkpoint. */
+    @Override
+    public boolean mayEvict(Shortage shortage) {
+        return false;
+    }
+
     @Override
     public void evict() {
-        earliestDeadline = table == null ? earliestDeadline : table.earliestDeadline();
-        table = null;
-        counts = null;
+        throw new UnsupportedOperationException("a home sheds its rows");
+    }
+
+    /** A byte of a home saves more reads than one of the ground, so homes keep their share of memory while the ground can give. */
+    @Override
+    public int shed(long wantedBytes, Shortage shortage) {
+        return (shortage.urgent() || shortage.homesExceedShare()) && rows.shed() ? 1 : 0;
     }
 
     @Override
     public long memoryBytes() {
-        return table == null ? 0 : table.memoryBytes() + (counts == null ? 0 : counts.memoryBytes());
+        return rows.memoryBytes() + (counts == null ? 0 : counts.memoryBytes());
     }
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
-        HomeTable moved = table().splitOff(from.cell());
-        long[] totals = moved.count();
+        HomeRows moved = rows.splitOff(from);
+        long[] totals = moved.table().count();
         RangeMeta meta = meta().toBuilder()
                 .setItems(totals[0])
                 .setBytes(totals[1])
@@ -531,8 +598,7 @@ public final class HomeState implements RangeState {
                         .map(each -> each.change)
                         .toList())
                 .build();
-        HomeState right = new HomeState(new Span(from, span.end()), meta);
-        right.table = moved;
+        HomeState right = new HomeState(moved, meta);
         counts = null;
         meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));
         items -= totals[0];

@@ -69,7 +69,7 @@ final class HomeTable {
         return directory[slot(key)].get(key, name.bytes());
     }
 
-    /** Whether the name has a row, if only for its receipts. */
+    /** Whether the name has a row, if only for its receipts or as {@link HomeRow#ABSENT}. */
     boolean has(ItemName name) {
         long key = name.homeKey().cell();
         return directory[slot(key)].has(key, name.bytes());
@@ -111,6 +111,18 @@ final class HomeTable {
         HomePage page = directory[slot(from)];
         page.list(from, since, action);
         return endOf(page, from);
+    }
+
+    /** Chooses rows without reading them whole. */
+    interface Sieve {
+        boolean keeps(long newestVersion, boolean exists, long deadline);
+    }
+
+    /** Gives each row that the sieve keeps. */
+    void sift(Sieve sieve, BiConsumer<ItemName, HomeRow> action) {
+        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
+            directory[slot(key)].sift(sieve, action);
+        }
     }
 
     /** Drops expired receipts from this key's page, and rows that were there only for those. Returns the next key. */

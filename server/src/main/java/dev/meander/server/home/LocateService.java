@@ -21,6 +21,7 @@ import dev.meander.wire.WireItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Says where items are, from a home's leader that has confirmed its lead since the request came. */
@@ -37,11 +38,19 @@ public final class LocateService {
 
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
+    /** About a tenth of a second's work for an SSD. */
+    private static final int MAX_READING = 4096;
+
     private final Replicas replicas;
     private final ReadQueue queue;
+    private final HomeReads reads;
     private final WallClock clock;
 
-    public LocateService(Replicas replicas, ReadQueue queue, WallClock clock) {
+    /** Requests that wait for the disk. */
+    private int reading;
+
+    public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WallClock clock) {
+        this.reads = reads;
         this.clock = clock;
         this.replicas = replicas;
         this.queue = queue;
@@ -60,48 +69,110 @@ public final class LocateService {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
             return;
         }
-        leader.confirm(
-                () -> queue.submit(
-                        home.id(), (now, waited, mayWait) -> read(home, key, name, request, now, mayWait), reply),
-                () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
+        Call call = new Call(home, key, name, request, reply);
+        leader.confirm(call::confirmed, () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
     }
 
-    private Message.@Nullable Builder read(
-            Replica home, Key key, @Nullable ItemName name, LocateRequest request, long nowNanos, boolean mayWait) {
-        if (!home.span().contains(key) || home.leadership().isEmpty() || !home.replicated()) {
-            return Message.newBuilder().setFailure(replicas.notHere(key));
+    private final class Call {
+        final Replica home;
+        final Key key;
+        final @Nullable ItemName name;
+        final LocateRequest request;
+        final Caller reply;
+
+        Call(Replica home, Key key, @Nullable ItemName name, LocateRequest request, Caller reply) {
+            this.home = home;
+            this.key = key;
+            this.name = name;
+            this.request = request;
+            this.reply = reply;
         }
-        if (!home.use(nowNanos)) {
-            return mayWait ? null : Message.newBuilder().setFailure(replicas.notHere(key));
-        }
-        HomeState state = (HomeState) home.state();
-        LocateReply.Builder reply = LocateReply.newBuilder();
-        if (name != null) {
-            add(state, name, state.table().get(name), reply);
-        } else if (request.getCountItems()
-                || request.getCountLayers()
-                || !request.getCountLayer().isEmpty()) {
-            if (!home.span().start().equals(key)) {
-                return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
+
+        /** Rows that are read from the disk are used at once, as they might not outlast a wait in the queue. */
+        void confirmed() {
+            if (home.state().resident()) {
+                queue.submit(home.id(), (_, _, _) -> answer(key), reply);
+            } else if (reading >= MAX_READING) {
+                reply.accept(Wire.failed(
+                        Failure.Code.OVERLOADED, "the server has too many reads of homes waiting for its disk"));
+            } else {
+                reading++;
+                replicas.beforeFlush(() -> read(readUpTo -> {
+                    reading--;
+                    reply.accept(answer(readUpTo));
+                }));
             }
-            if (request.getCountLayers()) {
-                state.counts()
-                        .forEach((layer, count) -> reply.addLayers(
-                                LayerTotal.newBuilder().setLayer(layer).setCount(count)));
-            }
-            reply.setCount(
-                            request.getCountLayer().isEmpty()
-                                    ? 0
-                                    : state.counts().of(request.getCountLayer()))
-                    .setItems(state.items())
-                    .setSettled(state.settledVersion())
-                    .setNext(Wire.of(home.span().end()));
-        } else if (request.getSince() != 0 && state.highestVersion() <= request.getSince()) {
-            reply.setNext(Wire.of(home.span().end()));
-        } else {
-            list(state, key.cell(), request, home.span().end().cell(), reply);
         }
-        return Message.newBuilder().setLocateReply(reply).setTimeMs(clock.estimateMillis());
+
+        void read(Consumer<Key> done) {
+            HomeState state = (HomeState) home.state();
+            if (!isLed() || isAnswerable(state, key)) {
+                done.accept(key);
+            } else if (name != null) {
+                reads.fetch(home, name, _ -> done.accept(key));
+            } else if (countsLayers()) {
+                reads.count(home, () -> done.accept(key));
+            } else {
+                reads.search(home, key, row -> row.exists() && row.version() > request.getSince(), PAGE_ITEMS, done);
+            }
+        }
+
+        /** Memory has the rows that a listing wants from its first key up to this one. */
+        Message.Builder answer(Key readUpTo) {
+            HomeState state = (HomeState) home.state();
+            if (!isLed() || !isAnswerable(state, readUpTo)) {
+                return Message.newBuilder().setFailure(replicas.notHere(key));
+            }
+            Key end = home.span().end();
+            LocateReply.Builder found = LocateReply.newBuilder();
+            if (name != null) {
+                add(state, name, state.table().get(name), found);
+            } else if (request.getCountItems() || countsLayers()) {
+                if (!home.span().start().equals(key)) {
+                    return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
+                }
+                count(state, request, found.setNext(Wire.of(end)));
+            } else if (hasNothingToList(state)) {
+                found.setNext(Wire.of(end));
+            } else {
+                list(state, key.cell(), request, (state.resident() ? end : Key.min(end, readUpTo)).cell(), found);
+            }
+            return Message.newBuilder().setLocateReply(found).setTimeMs(clock.estimateMillis());
+        }
+
+        boolean isLed() {
+            return home.span().contains(key) && home.leadership().isPresent() && home.replicated();
+        }
+
+        boolean isAnswerable(HomeState state, Key readUpTo) {
+            if (name != null) {
+                return state.rows().knows(name);
+            }
+            if (countsLayers()) {
+                return state.knowsCounts();
+            }
+            return state.resident() || request.getCountItems() || hasNothingToList(state) || key.isBefore(readUpTo);
+        }
+
+        boolean countsLayers() {
+            return request.getCountLayers() || !request.getCountLayer().isEmpty();
+        }
+
+        boolean hasNothingToList(HomeState state) {
+            return request.getSince() != 0 && state.highestVersion() <= request.getSince();
+        }
+    }
+
+    private static void count(HomeState state, LocateRequest request, LocateReply.Builder reply) {
+        if (request.getCountLayers()) {
+            state.counts()
+                    .forEach((layer, count) -> reply.addLayers(
+                            LayerTotal.newBuilder().setLayer(layer).setCount(count)));
+        }
+        if (!request.getCountLayer().isEmpty()) {
+            reply.setCount(state.counts().of(request.getCountLayer()));
+        }
+        reply.setItems(state.items()).setSettled(state.settledVersion());
     }
 
     private record Listed(ItemName name, HomeRow row) {}
@@ -120,7 +191,8 @@ public final class LocateService {
             next = state.table()
                     .list(next, request.getSince(), (name, row) -> some.add(new Listed(new ItemName(name), row)));
             read += Math.max(some.size(), SKIPPED_PAGE_ROWS);
-            some.removeIf(listed -> listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0);
+            some.removeIf(listed -> listed.name.homeKey().cell() >= end
+                    || (listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0));
             if (some.size() > MAX_LISTED) {
                 some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
                         .thenComparing(Listed::name));
@@ -133,7 +205,7 @@ public final class LocateService {
             }
         }
         if (!reply.hasNext()) {
-            reply.setNext(Wire.of(new Key(next, 0)));
+            reply.setNext(Wire.of(new Key(Math.min(next, end), 0)));
         }
     }
 

@@ -72,6 +72,15 @@ final class PageReceipts {
         return found;
     }
 
+    /** The highest version among the row's receipts, or 0. */
+    long newestOf(int row) {
+        long newest = 0;
+        for (int place = first(row); place >= 0; place = find(row, next(place))) {
+            newest = Math.max(newest, version(place));
+        }
+        return newest;
+    }
+
     boolean has(int row) {
         return first(row) >= 0;
     }

@@ -55,14 +55,19 @@ final class PendingChanges {
         return removed;
     }
 
+    @Nullable
+    Pending get(long version) {
+        int at = version < lowestVersion() ? -1 : Arrays.binarySearch(versions, first, end, version);
+        return at < 0 ? null : changes[at];
+    }
+
     /** The name's pending change. The row of an item that exists has the version of its last change. */
     @Nullable
     Pending of(ItemName name, HomeRow row) {
         if (!row.exists()) {
             return deletes.isEmpty() ? null : deletes.get(name);
         }
-        int at = row.version() < lowestVersion() ? -1 : Arrays.binarySearch(versions, first, end, row.version());
-        Pending found = at < 0 ? null : changes[at];
+        Pending found = get(row.version());
         return found != null && found.name.equals(name) ? found : null;
     }
 

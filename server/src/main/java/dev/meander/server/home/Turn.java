@@ -25,7 +25,6 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,13 +100,28 @@ final class Turn implements GroundCaller.Sender {
             refuseSoon(refusal);
             return;
         }
+        if (home.state.rows().knows(name)) {
+            look(next);
+        } else {
+            home.fetch(name, known -> {
+                if (known && home.isCurrent()) {
+                    look(next);
+                } else {
+                    refuseSoon(home.notLeader());
+                }
+            });
+        }
+    }
+
+    /** The name's row is in memory. */
+    private void look(Request next) {
         Write write = next.write();
         cell = write.getDelete() || write.getPatch().getKeepPosition()
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
         long origin = home.state.table().cell(name);
         originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
-        fresh = origin == HomeRow.NOWHERE && !home.state.table().has(name);
+        fresh = origin == HomeRow.NOWHERE && home.state.table().get(name).equals(HomeRow.ABSENT);
         if (write.getTtlMs() > 0 && !home.services.wallClock().isCurrent()) {
             awaitTime(next);
         } else {
@@ -121,7 +135,7 @@ final class Turn implements GroundCaller.Sender {
         home.services.loop().schedule(TIME_POLL_NANOS, () -> {
             if (!home.isCurrent()) {
                 home.end();
-            } else if (home.services.wallClock().isCurrent() && home.isReady()) {
+            } else if (home.services.wallClock().isCurrent()) {
                 begin(next);
             } else if (home.services.loop().nanos() - since
                     < home.services.map().failover().stuckNanos()) {
@@ -279,10 +293,10 @@ final class Turn implements GroundCaller.Sender {
 
     void finish(WriteResult result) {
         answer(result);
-        if (queued != null && !queued.isEmpty() && home.state.resident()) {
+        if (queued != null && !queued.isEmpty()) {
             begin(queued.remove());
         } else {
-            home.ended(this, queued == null ? List.of() : queued);
+            home.ended(this);
         }
     }
 

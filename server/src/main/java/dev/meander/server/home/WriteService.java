@@ -41,17 +41,16 @@ public final class WriteService {
     private final Services services;
     private final Replicas replicas;
     private final GroundCaller ground;
+    private final HomeReads reads;
     private final WriteRoom room;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
 
-    public WriteService(Services services, Replicas replicas, StepService steps) {
+    public WriteService(Services services, Replicas replicas, StepService steps, HomeReads reads) {
+        this.reads = reads;
         this.services = services;
         this.replicas = replicas;
         this.room = new WriteRoom(services.settings().get(Setting.WRITES_MAX_PENDING));
         this.ground = new GroundCaller(services, replicas, steps, room);
-        replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
-                .filter(HomeLeader::isCurrent)
-                .forEach(HomeLeader::proceed));
     }
 
     public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
@@ -89,6 +88,7 @@ public final class WriteService {
             }
         }
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
+            reads.patrolTombstones(home);
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
                 leader.tick(nowNanos);
@@ -124,7 +124,7 @@ public final class WriteService {
         if (leadership == null || home.isHeld()) {
             return null;
         }
-        leader = new HomeLeader(services, replicas, ground, home, leadership);
+        leader = new HomeLeader(services, replicas, ground, reads, home, leadership);
         leaders.put(home.id(), leader);
         leader.proceed();
         return leader;

@@ -1,6 +1,6 @@
 package dev.meander.server.query;
 
-import static dev.meander.server.base.Counters.Event.FETCHES;
+import static dev.meander.server.base.Counters.Event.SCANS;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
@@ -78,7 +78,7 @@ public final class ScanService {
                         span,
                         new ScanPage(request, span),
                         page -> {
-                            services.counters().count(FETCHES);
+                            services.counters().count(SCANS);
                             reply.accept(Message.newBuilder()
                                     .setScanReply(
                                             page.reply().setRange(replica.id()).setIndex(index))

@@ -260,6 +260,7 @@ public final class Persistence implements ReplicaHost.Store {
                         replica.id(),
                         pending.withoutOld(replica.record(), changes).toByteArray());
                 long index = replica.applied();
+                callbacks.add(replica.state().checkpointed());
                 callbacks.add(() -> saved(replica, range, index));
             }
         }

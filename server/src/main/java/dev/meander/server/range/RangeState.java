@@ -65,9 +65,11 @@ public interface RangeState {
      *
      * @param durableCheckpoint changes up to this {@link Changes#number} can be read back at once
      * @param urgent whether giving up the unused and the clean has not been enough
+     * @param homesExceedShare whether the homes take more than half of the memory
      * @param largestPageBytes how much may be kept for the sake of one busy row
      */
-    record Shortage(long durableCheckpoint, boolean urgent, long largestPageBytes, long nowNanos) {
+    record Shortage(
+            long durableCheckpoint, boolean urgent, boolean homesExceedShare, long largestPageBytes, long nowNanos) {
         /** Rows that have just been read stay this long, so that those who waited for them get their turn. */
         static final long MIN_STAY_NANOS = 20_000_000L;
 
@@ -155,6 +157,11 @@ public interface RangeState {
 
     /** Adds the rows that it has held back, before a checkpoint or an eviction. */
     default void save(Changes changes) {}
+
+    /** A checkpoint is taking the state as it is now. Gives what is to run once that is durable. */
+    default Runnable checkpointed() {
+        return () -> {};
+    }
 
     /** A slice of work that no replica need do at the same time as another. */
     default void tidy(Changes changes) {}

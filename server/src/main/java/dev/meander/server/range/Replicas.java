@@ -91,7 +91,7 @@ public final class Replicas {
         this.peers = new Peers(services, cadence, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
         this.strain = new Strain(services, table, peers, residency::isImporting);
-        this.snapshotSender = new SnapshotSender(services, persistence, residency);
+        this.snapshotSender = new SnapshotSender(services, persistence);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
                 services, cadence, peers, quarantine, batcher, syncs, scheduler, persistence, residency, new Host());
         this.lifecycle = new Lifecycle(parts, table, persistence, residency, rollback, this::redeliver);

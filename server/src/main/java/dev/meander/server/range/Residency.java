@@ -1,6 +1,5 @@
 package dev.meander.server.range;
 
-import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.PAGES_EVICTED;
 import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
 import static dev.meander.server.base.Counters.Event.RANGES_FILLED_ON_DISK;
@@ -36,8 +35,6 @@ final class Residency implements ReplicaHost.Memory {
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
 
-    /** A home that was written to this recently outlasts all ground. */
-    private static final long WARM_HOME_NANOS = 10_000_000_000L;
     /** A guess at memory beyond ids and values, for rows that are not loaded yet. */
     private static final int BYTES_PER_ITEM = 80;
 
@@ -78,9 +75,11 @@ final class Residency implements ReplicaHost.Memory {
     /** Of rows and logs, as of the last tick, load or eviction. */
     private long used;
 
-    // Set aside for those in progress.
+    /** The homes' part of that. */
+    private long homeBytes;
+
+    /** Set aside for the reads in progress. */
     private long loadBytes;
-    private long snapshotBytes;
 
     private long logBytes;
 
@@ -172,11 +171,8 @@ final class Residency implements ReplicaHost.Memory {
         return importing || imported.containsKey(replica);
     }
 
-    /** The leader of a home looks up every name. */
     private boolean isWorthShedding(Replica replica) {
-        return importing
-                && replica.state().items() == 0
-                && (replica.kind() == RangeKind.GROUND || !replica.raft().isLeader());
+        return importing && replica.state().items() == 0;
     }
 
     @Override
@@ -201,30 +197,12 @@ final class Residency implements ReplicaHost.Memory {
     }
 
     private boolean fitsAmply(Replica replica) {
-        return used + loadBytes + snapshotBytes + estimate(replica.state().meta()) < rowBudget * FILL_TO;
+        return used + loadBytes + estimate(replica.state().meta()) < rowBudget * FILL_TO;
     }
 
-    /** What a range's rows will take, loaded or as a snapshot. */
-    static long estimate(RangeMeta range) {
+    /** What a range's rows will take. */
+    private static long estimate(RangeMeta range) {
         return range.getBytes() + range.getItems() * BYTES_PER_ITEM;
-    }
-
-    /**
-     * Sets memory aside for a snapshot until it is {@link #release}d. False if other snapshots take too much. It does not
-     * queue with loads, which may never end, and gets its room as ranges become free to evict.
-     */
-    boolean reserve(long bytes) {
-        if (snapshotBytes > 0 && snapshotBytes + bytes > budget / 2) {
-            return false;
-        }
-        snapshotBytes += bytes;
-        makeRoom(0);
-        return true;
-    }
-
-    void release(long bytes) {
-        snapshotBytes -= bytes;
-        checkState(snapshotBytes >= 0, "more memory is released than was reserved");
     }
 
     @Override
@@ -239,8 +217,10 @@ final class Residency implements ReplicaHost.Memory {
         rowBudget = Math.max(budget - disk.indexBytes(), (long) (budget * LEAST_ROWS_SHARE));
         used = 0;
         logBytes = 0;
+        homeBytes = 0;
         for (Replica replica : table.all()) {
             used += replica.state().memoryBytes();
+            homeBytes += replica.kind() == RangeKind.HOME ? replica.state().memoryBytes() : 0;
             logBytes += replica.raft().logBytes();
         }
         // Logs shrink only once they are applied or a snapshot is sent, so they must not take the room for that.
@@ -264,9 +244,9 @@ final class Residency implements ReplicaHost.Memory {
         }
     }
 
-    /** Evicts until so much more fits, and says whether it does. Whole ranges go last, and of those the homes that are being written to. */
+    /** Evicts until so much more fits, and says whether it does. Whole ranges go last. */
     private boolean makeRoom(long wantedBytes) {
-        long bytes = rowBudget - loadBytes - snapshotBytes - wantedBytes;
+        long bytes = rowBudget - loadBytes - wantedBytes;
         long now = services.loop().nanos();
         staying.values().removeIf(loadedNanos -> now - loadedNanos > MIN_STAY_NANOS);
         // The first round may only mark what has been used, and the second finds what has not been since.
@@ -281,9 +261,7 @@ final class Residency implements ReplicaHost.Memory {
                 .filter(replica -> replica.state().memoryBytes() > 0
                         && !staying.containsKey(replica)
                         && replica.state().mayEvict(urgent))
-                .sorted(Comparator.comparing((Replica replica) ->
-                                replica.kind() == RangeKind.HOME && now - replica.usedNanos < WARM_HOME_NANOS)
-                        .thenComparingLong(replica -> replica.usedNanos))
+                .sorted(Comparator.comparingLong(replica -> replica.usedNanos))
                 .toList();
         for (int i = 0; i < coldestFirst.size() && used > bytes; i++) {
             used -= coldestFirst.get(i).state().memoryBytes();
@@ -305,6 +283,7 @@ final class Residency implements ReplicaHost.Memory {
                 services.counters().add(PAGES_EVICTED, state.shed(used - bytes, shortage));
                 services.counters().add(RANGES_EVICTED, wasResident && !state.resident() ? 1 : 0);
                 used += state.memoryBytes() - before;
+                homeBytes += replica.kind() == RangeKind.HOME ? state.memoryBytes() - before : 0;
             }
             hand = used > bytes ? replica.span().end() : replica.span().start();
         }
@@ -314,6 +293,7 @@ final class Residency implements ReplicaHost.Memory {
         return new Shortage(
                 persistence.durableNumber(),
                 urgent,
+                homeBytes > rowBudget / 2,
                 Math.max(1 << 10, rowBudget / LEAST_PAGES),
                 services.loop().nanos());
     }

@@ -42,7 +42,7 @@ final class SnapshotSender {
     private long transferBytes;
     private long nextChunkNanos;
 
-    SnapshotSender(Services services, Persistence persistence, Residency residency) {
+    SnapshotSender(Services services, Persistence persistence) {
         this.services = services;
         this.persistence = persistence;
     }

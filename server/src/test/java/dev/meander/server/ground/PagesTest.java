@@ -79,7 +79,7 @@ class PagesTest {
         Key busy = name(7).groundKey(cells.get(7));
         for (int round = 0; round < 6; round++) {
             assertThat(cold.state.partAt(busy).index()).isNotNull();
-            cold.state.shed(all, new Shortage(cold.durable, false, 8000, LATER));
+            cold.state.shed(all, new Shortage(cold.durable, false, false, 8000, LATER));
             cold.state.partAt(busy);
         }
         assertThat(cold.state.memoryBytes()).isBetween(1L, all / 20);
@@ -89,7 +89,8 @@ class PagesTest {
         switch (random.nextInt(8)) {
             case 0 -> cold.checkpoint();
             case 1, 2 ->
-                cold.state.shed(random.nextInt(20_000), new Shortage(cold.durable, random.nextBoolean(), 1000, LATER));
+                cold.state.shed(
+                        random.nextInt(20_000), new Shortage(cold.durable, random.nextBoolean(), false, 1000, LATER));
             case 3 -> {
                 // As a search would, perhaps of keys that an import is about to fill.
                 long cell = cell(random.nextInt(8));

@@ -80,6 +80,7 @@ class HomeStateTest {
         run(write(1, 100), 5);
         long deleted = run(write(1, 5000).setDelete(true), 0).getVersion();
         home.apply(Command.newBuilder().setForget(deleted).build(), new Changes());
+        home.checkpointed().run();
         home.tidy(new Changes());
 
         assertThat(home.table().get(BIKE)).isEqualTo(HomeRow.ABSENT);
@@ -88,7 +89,7 @@ class HomeStateTest {
 
     @Test
     void aDeadlineThatIsSetWithoutTheRowsComesDue() {
-        home.evict();
+        assertThat(home.rows().shed()).isTrue();
         apply(HomeBatch.newBuilder()
                 .setFresh(true)
                 .setLatestMs(5000)

@@ -92,7 +92,7 @@ class HomeTableTest {
                 key = table.sweep(key, forgotten, new Changes());
             }
             model.replaceAll((name, row) -> row.with(row.liveReceipts(forgotten, null)));
-            model.values().removeIf(row -> !row.exists() && row.receipts().isEmpty());
+            model.values().removeIf(row -> !row.exists() && row.newestVersion() <= forgotten);
 
             long cut = start + (end - start) / 4 + random.nextLong((end - start) / 2);
             HomeTable right = table.splitOff(cut);
