@@ -1,7 +1,6 @@
 package dev.meander.server.base;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,17 +9,6 @@ import java.io.UncheckedIOException;
 /** Parses what a server itself has written and a checksum has since vouched for. */
 public final class Protos {
     private Protos() {}
-
-    /** Copies nothing: the message's bytes fields share the input, so keeping one of them keeps all of it. */
-    public static <T> T parseInPlace(Parser<T> parser, ByteString bytes) {
-        CodedInputStream in = bytes.newCodedInput();
-        in.enableAliasing(true);
-        try {
-            return parser.parseFrom(in);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
 
     public static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
