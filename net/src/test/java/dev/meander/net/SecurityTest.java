@@ -135,8 +135,9 @@ class SecurityTest {
 
     @Test
     void credentialsArePrivateAndNeverOverwritten() throws IOException {
-        try (Stream<Path> files = Stream.concat(Files.walk(dir.resolve("ours")), Files.walk(dir.resolve("next")))) {
-            for (Path file : files.toList()) {
+        try (Stream<Path> ours = Files.walk(dir.resolve("ours"));
+                Stream<Path> next = Files.walk(dir.resolve("next"))) {
+            for (Path file : Stream.concat(ours, next).toList()) {
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                         .endsWith("------");
             }

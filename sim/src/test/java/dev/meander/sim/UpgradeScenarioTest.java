@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.meander.protocol.Versions;
+import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Aftermath;
@@ -215,7 +216,8 @@ class UpgradeScenarioTest {
         assertThat(notices()).containsExactly("All 3 servers are in zone z0, whose loss would take every copy.");
 
         Machine machine = cluster.machines.getLast();
-        machine.configure(new Settings(Map.of("range.max-items", "5000", "threads", "1", "lease.ms", "2000")));
+        String asByDefault = Long.toString(Setting.LEASE_MS.byDefault);
+        machine.configure(new Settings(Map.of("range.max-items", "5000", "threads", "1", "lease.ms", asByDefault)));
         restart(machine, OLD);
         assertThat(notices())
                 .hasSize(2)

@@ -75,7 +75,7 @@ public final class Rollout {
         SimClient client = world.pick(cluster.clients);
         for (int i = 0; i < 4; i++) {
             world.after(
-                    i * 400 * MILLIS,
+                    400 * MILLIS * i,
                     () -> client.loop.execute(() -> {
                         var _ = client.client.control(UPGRADE);
                     }));
