@@ -56,7 +56,9 @@ class SnapshotsScenarioTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noSearchShowsACopyFromBeforeAnAcknowledgedMove(long seed) {
-        Stage stage = new Stage(seed, 3 + 3 * (int) (seed % 3), Map.of("range.max-items", "12"));
+        // With rare checkpoints, only the logs hold the proof that the earlier copies are old.
+        Map<String, String> settings = Map.of("range.max-items", "12", "checkpoint.ms", seed % 2 == 0 ? "500" : "5000");
+        Stage stage = new Stage(seed, 3 + 3 * (int) (seed % 3), settings);
         SimCluster cluster = stage.cluster;
         world = stage.world;
         client = cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(1)));
