@@ -59,7 +59,7 @@ final class AreaSearch {
                     if (!read(part.span(), part.index())) {
                         return false;
                     }
-                } else if (area.meets(part.span())) {
+                } else if (survey.mayHold(part.span(), area)) {
                     survey.stoppedAt(part.span(), area);
                     return true;
                 } else {

@@ -20,6 +20,11 @@ public interface Ground {
     @Nullable
     Part ceiling(Key key, Key limit);
 
+    /** False only if these absent keys have no item that the search wants in this part of its area. */
+    default boolean mayHold(Span absent, Area wanted) {
+        return wanted.meets(absent);
+    }
+
     /** Hears that the search has not got past these absent keys, though the area may have items there that it wants. */
     default void stoppedAt(Span absent, Area wanted) {}
 }

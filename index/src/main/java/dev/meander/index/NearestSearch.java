@@ -64,7 +64,7 @@ final class NearestSearch {
         Vicinity reached = area.withRadius(Math.min(meters, circle.radiusMeters()));
         Span blocker = null;
         for (Span keys : absent) {
-            if (!reached.meets(keys)) {
+            if (!survey.mayHold(keys, reached)) {
                 answered.add(keys);
             } else if (blocker == null) {
                 blocker = keys;
@@ -118,7 +118,7 @@ final class NearestSearch {
 
     /** Steps out about as far as the rows so far suggest, since each part asked for may have to be loaded. */
     private void widen(Survey survey) {
-        if (!absent.isEmpty() && absent.stream().anyMatch(area.withRadius(Math.max(0, horizon))::meets)) {
+        if (!absent.isEmpty() && isBlocked(survey)) {
             // The answer needs the disk. The parts that are open may yet give a radius beyond which nothing need be
             // read.
             horizon = circle.radiusMeters();
@@ -132,6 +132,11 @@ final class NearestSearch {
                 open(part);
             }
         }
+    }
+
+    private boolean isBlocked(Survey survey) {
+        Vicinity reached = area.withRadius(Math.max(0, horizon));
+        return absent.stream().anyMatch(keys -> survey.mayHold(keys, reached));
     }
 
     private void open(Ground.Part part) {

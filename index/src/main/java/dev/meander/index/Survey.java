@@ -40,6 +40,11 @@ final class Survey {
         }
     }
 
+    /** See {@link Ground#mayHold}. */
+    boolean mayHold(Span absent, Area wanted) {
+        return ground.mayHold(absent, wanted);
+    }
+
     /** See {@link Ground#stoppedAt}. */
     void stoppedAt(Span absent, Area wanted) {
         ground.stoppedAt(absent, wanted);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -52,6 +53,29 @@ class ColdGroundScenarioTest {
         assertThat(count("splits_by_size")).isGreaterThan(splits);
         assertThat(count("ranges_loaded")).isEqualTo(loaded);
         stage.finish();
+    }
+
+    @Test
+    void aSearchOfARareLayerReadsOnlyTheBlocksThatHaveIt() {
+        for (int i = 0; i < 3; i++) {
+            stage.put(new Name("rare", "r" + i), stage.town.place());
+        }
+        for (int i = 0; i < 600; i++) {
+            put(i);
+        }
+        // Once for each range's notes to be read.
+        Question all = new Question(Kind.SEARCH, stage.town.whole(), List.of("none"), null, 0, false, true);
+        assertThat(reader.readNow(all).hits()).isEmpty();
+        stage.world.runFor(2 * SECONDS);
+        long evicted = count("pages_evicted");
+        long reads = count("block_reads");
+        Area.Circle far = new Area.Circle(stage.town.whole().centre(), 3_000_000);
+        assertThat(reader.readNow(new Question(Kind.SEARCH, far, List.of("rare"), null, 5, true, true))
+                        .hits())
+                .hasSize(3);
+        // Reading all the ground takes hundreds of each.
+        assertThat(count("block_reads") - reads).isLessThan(100);
+        assertThat(count("pages_evicted") - evicted).isLessThan(100);
     }
 
     private void put(int number) {

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * loop and never block; callbacks run on it later. While the disk is full, work waits and is tried again. After any
  * other failure to read or write, no callback runs again and the disk's owner is told.
  */
-public interface Disk {
+public interface Disk extends BlockGuide {
     /**
      * The checkpoint's records by id, and the batches after it, oldest first. All empty on a new disk.
      *
@@ -103,12 +103,6 @@ public interface Disk {
      * and perhaps later ones, and waits for none.
      */
     <T extends RowReader> void readStored(List<Span> spans, T reader, Consumer<T> done, Runnable damaged);
-
-    /** What the span's rows take on the disk, dead ones included, to within a few blocks. Any thread may ask. */
-    long bytesIn(Span span);
-
-    /** The span with the keys on each side that reading it would fetch anyway. Any thread may ask. */
-    Span blocksAround(Span span);
 
     /** The memory that the indexes of the blocks take. */
     long indexBytes();

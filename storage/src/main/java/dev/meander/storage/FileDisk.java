@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -213,6 +214,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public Span blocksAround(Span span) {
         return store.latest().blocksAround(span);
+    }
+
+    @Override
+    public Predicate<Span> mayHoldLayers(List<byte[]> prefixes) {
+        int[] layers = prefixes.stream()
+                .mapToInt(prefix -> LayerBits.of(prefix, 0, prefix.length))
+                .toArray();
+        return span -> store.latest().mayHoldLayer(span, layers);
     }
 
     @Override

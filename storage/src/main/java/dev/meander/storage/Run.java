@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * index    per block: its last key (16 bytes), where it ends (8), its CRC32C (4)
  * erased   per span that this run empties in older ones: start (16), end (16)
  * culls    what else it deletes in older ones (see {@link Culls}), with zeros up to a multiple of 32 bytes
- * marks    per block: how many {@link Marks} there are up to its last (4); then the marks (2 each); then their number (4)
+ * marks    per block: how many {@link Marks} there are up to its last (4), its {@link LayerBits} (4); then the marks (2 each); then their number (4)
  * trailer  id (8), level (4), blocks (4), bytes of erased and culls / 32 (4), CRC32C of all since the blocks (4)
  * </pre>
  *
@@ -38,6 +38,7 @@ final class Run implements AutoCloseable {
     static final int SPAN_BYTES = 32;
     static final int TRAILER_BYTES = 24;
     static final int HAS_MARKS = 1 << 31;
+    static final int GUIDE_ENTRY_BYTES = 8;
 
     private static final int CHECKED_AT_ONCE_BYTES = 64 << 10;
 
@@ -162,9 +163,24 @@ final class Run implements AutoCloseable {
         long low = block == 0 ? 0 : lastCell(block - 1);
         char least = Marks.of(start.cell(), low, lastCell(block));
         for (int row = marksBefore(block), rows = marksBefore(block + 1); row < rows; row++) {
-            char mark = index.getChar(marksAt + Integer.BYTES * blocks + Character.BYTES * row);
+            char mark = index.getChar(marksAt + GUIDE_ENTRY_BYTES * blocks + Character.BYTES * row);
             if (mark >= least) {
                 return mark <= Marks.of(end.cell(), low, lastCell(block));
+            }
+        }
+        return false;
+    }
+
+    /** False only if the span has no row, other than a deletion, whose {@link LayerBits} are among these. */
+    boolean mayHoldLayer(Span span, int[] layers) {
+        int first = firstBlockFrom(span.start());
+        int end = Math.min(blocks, firstBlockFrom(span.end()) + 1);
+        for (int block = first; block < end; block++) {
+            int held = marksAt < 0 ? -1 : index.getInt(marksAt + GUIDE_ENTRY_BYTES * block + Integer.BYTES);
+            for (int layer : layers) {
+                if ((held & layer) == layer && mayHold(block, span.start(), span.end())) {
+                    return true;
+                }
             }
         }
         return false;
@@ -252,7 +268,7 @@ final class Run implements AutoCloseable {
     }
 
     private int marksBefore(int block) {
-        return block == 0 ? 0 : index.getInt(marksAt + Integer.BYTES * (block - 1));
+        return block == 0 ? 0 : index.getInt(marksAt + GUIDE_ENTRY_BYTES * (block - 1));
     }
 
     private Key key(int at) {
@@ -287,7 +303,9 @@ final class Run implements AutoCloseable {
             if (size < TRAILER_BYTES + Integer.BYTES || !read(file, marks, size - TRAILER_BYTES - Integer.BYTES)) {
                 return -1;
             }
-            bytes += (blocks + 1) * Integer.BYTES + Integer.toUnsignedLong(marks.getInt(0)) * Character.BYTES;
+            bytes += blocks * GUIDE_ENTRY_BYTES
+                    + Integer.BYTES
+                    + Integer.toUnsignedLong(marks.getInt(0)) * Character.BYTES;
         }
         if (trailer.getLong(0) != id || bytes > Math.min(size, Integer.MAX_VALUE)) {
             return -1;

@@ -14,11 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Writes a {@link Run}. Closing it unfinished deletes the file. */
 final class RunWriter implements AutoCloseable {
-    /** The least that a read of cold rows fetches. The index takes 32 bytes of memory for each. */
+    /** The least that a read of cold rows fetches. The index takes 36 bytes of memory for each. */
     private static final int BLOCK_BYTES = 4 << 10;
 
     /** Whole, aligned pieces of this size let Linux cache the file in large pages. */
@@ -41,8 +41,8 @@ final class RunWriter implements AutoCloseable {
 
     private final ByteArrayOutputStream marks = new ByteArrayOutputStream();
 
-    /** For each block, how many marks there are up to its last. */
-    private final IntStream.Builder markCounts = IntStream.builder();
+    /** For each block, how many marks there are up to its last, and below that its {@link LayerBits}. */
+    private final LongStream.Builder guide = LongStream.builder();
 
     private int groundMarks;
     private long length;
@@ -64,6 +64,10 @@ final class RunWriter implements AutoCloseable {
     /** Rows come in order, each once. */
     void add(PackedRow row) throws IOException {
         int size = row.end() - row.start;
+        if (size >= BLOCK_BYTES && blockBytes > 0) {
+            // A read of its small neighbours must not fetch a large value.
+            endBlock();
+        }
         if (blockBytes + size > block.length) {
             block = Arrays.copyOf(block, BLOCK_BYTES + size);
         }
@@ -89,15 +93,21 @@ final class RunWriter implements AutoCloseable {
         // Ground is read by the block, and nearly all of it is in slices: marks would spare no read there.
         int dropped = level == Run.SLICE ? groundMarks : 0;
         int markBytes = marks.size() - Character.BYTES * dropped;
-        ByteBuffer rest = ByteBuffer.allocate(
-                tail.size() + slots * Run.SPAN_BYTES + (blocks + 1) * Integer.BYTES + markBytes + Run.TRAILER_BYTES);
+        ByteBuffer rest = ByteBuffer.allocate(tail.size()
+                + slots * Run.SPAN_BYTES
+                + blocks * Run.GUIDE_ENTRY_BYTES
+                + Integer.BYTES
+                + markBytes
+                + Run.TRAILER_BYTES);
         rest.put(tail.toByteArray());
         for (Span span : erased) {
             rest.putLong(span.start().cell()).putLong(span.start().hash());
             rest.putLong(span.end().cell()).putLong(span.end().hash());
         }
         rest.put(culled).position(tail.size() + slots * Run.SPAN_BYTES);
-        markCounts.build().forEach(count -> rest.putInt(Math.max(0, count - dropped)));
+        guide.build()
+                .forEach(entry -> rest.putInt(Math.max(0, (int) (entry >>> Integer.SIZE) - dropped))
+                        .putInt((int) entry));
         rest.put(marks.toByteArray(), Character.BYTES * dropped, markBytes).putInt(markBytes / Character.BYTES);
         rest.putLong(id).putInt(level).putInt(blocks).putInt(slots | Run.HAS_MARKS);
         rest.putInt(Checksum.of(rest.array(), rest.position()));
@@ -133,14 +143,16 @@ final class RunWriter implements AutoCloseable {
 
     private void mark(long highestCell) {
         ByteBuffer own = ByteBuffer.allocate(Character.BYTES * (lastRow / PackedRow.HEADER_BYTES + 1));
+        int layers = 0;
         for (int at = 0; at < blockBytes; ) {
             PackedRow row = PackedRow.at(block, at);
             own.putChar(Marks.of(row.cell, lastCell, highestCell));
+            layers |= row.isDeletion() ? 0 : LayerBits.of(block, at + PackedRow.HEADER_BYTES, row.valueStart());
             at = row.end();
         }
         marks.write(own.array(), 0, own.position());
         int count = marks.size() / Character.BYTES;
-        markCounts.add(count);
+        guide.add((long) count << Integer.SIZE | Integer.toUnsignedLong(layers));
         groundMarks = highestCell < Key.FIRST_HOME.cell() ? count : groundMarks;
         lastCell = highestCell;
     }

@@ -65,6 +65,15 @@ record Runs(List<Run> list) {
         return new Span(start, end);
     }
 
+    boolean mayHoldLayer(Span span, int[] layers) {
+        for (Run run : list) {
+            if (run.mayHoldLayer(span, layers)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     long indexBytes() {
         return list.stream().mapToLong(Run::indexBytes).sum();
     }

@@ -3,6 +3,7 @@ package dev.meander.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -97,6 +99,25 @@ class StoredReadTest {
             }
             assertThat(driver.runUntil(() -> Files.notExists(first), Duration.ofSeconds(30)))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void theIndexTellsWhichBlocksHaveALayer() throws IOException {
+        byte[] rare = {4, 'r', 'a', 'r', 'e'};
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            Changes changes = new Changes();
+            for (int cell = 0; cell < 1000; cell++) {
+                changes.putRow(
+                        new Key(cell, 0),
+                        cell == 500 ? Bytes.concat(rare, NAME) : new byte[] {1, 'b', 7},
+                        new byte[1000]);
+            }
+            driver.checkpoint(changes);
+            Predicate<Span> test = driver.disk.mayHoldLayers(List.of(new byte[] {1, 'x'}, rare));
+            assertThat(test)
+                    .accepts(Span.ALL, Span.of(new Key(500, 0)))
+                    .rejects(new Span(Key.FIRST, new Key(490, 0)), new Span(new Key(510, 0), Key.END));
         }
     }
 

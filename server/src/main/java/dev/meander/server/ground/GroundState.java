@@ -44,7 +44,7 @@ public final class GroundState implements RangeState {
     private Span span;
     private final Pages pages;
     private final PageReads pageReads;
-    private boolean open;
+    private volatile boolean open;
     private long openedNanos = Long.MIN_VALUE / 2;
 
     /** Those who wait for the notes to be read. */
@@ -96,6 +96,14 @@ public final class GroundState implements RangeState {
     /** The page that has this key of the range, or else the absent keys around it. */
     public Ground.Part partAt(Key key) {
         return pages.partAt(key);
+    }
+
+    /**
+     * Whether the stored rows can stand for the absent keys in a search that finds none there that it wants: they have every
+     * change, and the notes of the items that have left are in memory.
+     */
+    public boolean isStoredBy(long durableCheckpoint) {
+        return open && pages.absentChangedIn() <= durableCheckpoint;
     }
 
     public boolean lacksAny(Span keys) {
@@ -567,6 +575,7 @@ public final class GroundState implements RangeState {
             right.recount();
         } else {
             Stocktake.Size size = requireNonNull(stocktake).takePart(from);
+            stocktake = stocktake.hasOnePart() ? null : stocktake;
             right.items = size.items;
             right.bytes = size.bytes;
             items -= size.items;

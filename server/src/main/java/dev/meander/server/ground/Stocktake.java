@@ -26,7 +26,6 @@ final class Stocktake implements RangeState.Loader {
     private final TreeMap<Key, Size> parts = new TreeMap<>();
     private long seen;
     private boolean done;
-    private boolean split;
 
     /** @param starts of the parts to measure, the range's own first key among them */
     Stocktake(long expectedItems, List<Key> starts) {
@@ -58,7 +57,7 @@ final class Stocktake implements RangeState.Loader {
 
     /** Whether its sample still stands for a range of so many items. */
     boolean describes(long items) {
-        return done && !split && Math.abs(items - expectedItems) <= items / 4;
+        return done && Math.abs(items - expectedItems) <= items / 4;
     }
 
     boolean hasMeasured(List<Key> starts) {
@@ -69,13 +68,17 @@ final class Stocktake implements RangeState.Loader {
         return sample.quantiles(count);
     }
 
+    boolean hasOnePart() {
+        return parts.size() == 1;
+    }
+
     boolean hasPart(Key start) {
         return done && parts.containsKey(start);
     }
 
-    /** Forgets the part that starts there, after which its sample describes nothing. */
+    /** Forgets the part that starts there. */
     Size takePart(Key start) {
-        split = true;
+
         return requireNonNull(parts.remove(start));
     }
 }

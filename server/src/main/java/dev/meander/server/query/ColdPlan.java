@@ -11,6 +11,7 @@ import dev.meander.server.ground.GroundState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,20 @@ final class ColdPlan {
     private final Area area;
     private final @Nullable Circle centre;
     private final ToLongFunction<Span> storedBytes;
+    private final @Nullable BiPredicate<GroundState, Span> mayHoldLayers;
     private final PriorityQueue<Piece> pieces =
             new PriorityQueue<>(Comparator.comparingDouble(Piece::meters).thenComparing(piece -> piece.keys.start()));
 
-    /** @param nearestFirst false for key order */
-    ColdPlan(Area area, boolean nearestFirst, ToLongFunction<Span> storedBytes) {
+    /**
+     * @param nearestFirst false for key order
+     * @param mayHoldLayers null if the search is of all layers
+     */
+    ColdPlan(
+            Area area,
+            boolean nearestFirst,
+            ToLongFunction<Span> storedBytes,
+            @Nullable BiPredicate<GroundState, Span> mayHoldLayers) {
+        this.mayHoldLayers = mayHoldLayers;
         this.area = area;
         this.centre = nearestFirst && area instanceof Vicinity near ? near.circle() : null;
         this.storedBytes = storedBytes;
@@ -50,9 +60,22 @@ final class ColdPlan {
         }
     }
 
+    /** Whether there is nothing to read. The plan is of no further use. */
+    boolean isEmpty() {
+        return take(1).isEmpty() && pieces.isEmpty();
+    }
+
     /** @param blocker where the search stopped. Some of it is always chosen, so that the search gets further. */
     List<Span> choose(Span blocker, long allowance) {
-        long pieceBytes = Math.max(LEAST_PIECE_BYTES, allowance / PIECES_PER_ALLOWANCE);
+        SpanSet chosen = take(allowance);
+        if (chosen.isEmpty() || (centre == null && !chosen.overlaps(blocker))) {
+            chosen.add(head(blocker, allowance));
+        }
+        return chosen.spans();
+    }
+
+    private SpanSet take(long allowance) {
+        long pieceBytes = Math.max(LEAST_PIECE_BYTES, mayHoldLayers == null ? allowance / PIECES_PER_ALLOWANCE : 0);
         SpanSet chosen = new SpanSet();
         long left = allowance;
         for (int step = 0; step < MAX_STEPS && left > 0 && !pieces.isEmpty(); step++) {
@@ -61,20 +84,17 @@ final class ColdPlan {
             Key middle = bytes > pieceBytes ? middle(piece.keys) : null;
             if (middle == null) {
                 chosen.add(piece.keys);
-                left -= bytes;
+                left -= Math.max(1, bytes);
             } else {
                 add(piece.range, new Span(piece.keys.start(), middle));
                 add(piece.range, new Span(middle, piece.keys.end()));
             }
         }
-        if (chosen.isEmpty() || (centre == null && !chosen.overlaps(blocker))) {
-            chosen.add(head(blocker, allowance));
-        }
-        return chosen.spans();
+        return chosen;
     }
 
     private void add(GroundState range, Span keys) {
-        if (keys.isEmpty() || !range.lacksAny(keys)) {
+        if (keys.isEmpty() || !range.lacksAny(keys) || (mayHoldLayers != null && !mayHoldLayers.test(range, keys))) {
             return;
         }
         double meters = centre == null ? 0 : centre.minDistanceMeters(keys);

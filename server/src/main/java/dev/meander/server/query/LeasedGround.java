@@ -8,6 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.index.Ground;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.Replica;
@@ -16,12 +17,16 @@ import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireSpan;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The ground that one query may read at one instant: asked for, owned here, and under a lease. */
 final class LeasedGround implements Ground {
     private static final List<Span> EVERYWHERE = List.of(Span.GROUND);
     private static final int MAX_HINTS = 64;
+
+    /** Of pages and the gaps between them, which bounds how long a search holds its locks. */
+    private static final int MAX_PIECES = 4096;
 
     private record Stop(Span absent, Area wanted) {}
 
@@ -34,12 +39,16 @@ final class LeasedGround implements Ground {
     private final boolean anywhere;
     private final List<Span> asked;
     private boolean metFurtherRange;
+    private final List<String> layers;
+    private @Nullable Predicate<Span> storedLayers;
+    private int pieces;
     private boolean metGap;
     private @Nullable Stop stop;
 
     LeasedGround(Replicas replicas, QueryRequest request, HeldRanges ranges) {
         this.replicas = replicas;
         this.ranges = ranges;
+        this.layers = request.getLayersList();
         this.oneRange = request.getOneRange() || !ranges.hasCallerClock();
         this.anywhere = request.getSpansCount() == 0;
         if (anywhere) {
@@ -65,13 +74,36 @@ final class LeasedGround implements Ground {
     /** Asks for about so many bytes of what the search lacked. */
     void wantAbsent(boolean nearestFirst, long bytes) {
         Stop at = requireNonNull(stop);
-        ColdPlan plan = new ColdPlan(at.wanted, nearestFirst, replicas::storedBytes);
+        ColdPlan plan = plan(at.wanted, nearestFirst);
         for (Replica replica : ranges.held()) {
             asked.forEach(span -> plan.offer((GroundState) replica.state(), span.intersect(replica.span())));
         }
         for (Span keys : plan.choose(at.absent, bytes)) {
             replicas.overlapping(keys).forEach(replica -> ranges.want(replica, keys));
         }
+    }
+
+    @Override
+    public boolean mayHold(Span absent, Area wanted) {
+        if (layers.isEmpty()) {
+            return wanted.meets(absent);
+        }
+        ColdPlan plan = plan(wanted, false);
+        plan.offer((GroundState) requireNonNull(replicas.owning(absent.start())).state(), absent);
+        return !plan.isEmpty();
+    }
+
+    private ColdPlan plan(Area area, boolean nearestFirst) {
+        return new ColdPlan(
+                area, nearestFirst, replicas.guide()::bytesIn, layers.isEmpty() ? null : this::mayHoldLayers);
+    }
+
+    private boolean mayHoldLayers(GroundState range, Span absent) {
+        if (storedLayers == null) {
+            storedLayers = replicas.guide()
+                    .mayHoldLayers(layers.stream().map(LayerNames::prefix).toList());
+        }
+        return !range.isStoredBy(replicas.persistence().durableNumber()) || storedLayers.test(absent);
     }
 
     @Override
@@ -93,6 +125,10 @@ final class LeasedGround implements Ground {
     }
 
     private @Nullable Part firstLeased(Key key, Key limit) {
+        if (pieces == MAX_PIECES) {
+            metFurtherRange = true;
+            return null;
+        }
         for (Span span : asked) {
             Key from = Key.max(key, span.start());
             Key to = Key.min(limit, span.end());
@@ -107,6 +143,7 @@ final class LeasedGround implements Ground {
                             || ranges.held().contains(replica);
                     GroundState state = allowed ? ranges.hold(replica) : null;
                     if (state != null) {
+                        pieces += state.resident() ? 0 : 1;
                         Part part = state.partAt(Key.max(from, replica.span().start()));
                         return new Part(part.span().intersect(span), part.index());
                     }

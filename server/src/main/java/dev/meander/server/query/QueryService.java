@@ -268,7 +268,7 @@ public final class QueryService {
                 ? READ_PER_WANTED * Math.max(DEFAULT_PAGE_BYTES, request.getPageBytes())
                 : READ_PER_WANTED
                         * request.getLimit()
-                        * replicas.storedBytes(first.span())
+                        * replicas.guide().bytesIn(first.span())
                         / (first.state().items() + 1.0);
         long most = Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
         return (long) Math.min(most, Math.max(1, wanted) * Math.pow(4, ranges.rounds()));

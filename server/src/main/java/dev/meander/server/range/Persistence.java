@@ -67,7 +67,7 @@ public final class Persistence implements ReplicaHost.Store {
     private long bytesInFlight;
 
     /** The {@link Changes#number} of the last checkpoint that is durable. */
-    private long durable;
+    private volatile long durable;
 
     private final List<Waiter> waiters = new ArrayList<>();
 
@@ -110,7 +110,7 @@ public final class Persistence implements ReplicaHost.Store {
         onDurable.add(durable);
     }
 
-    /** Changes with this {@link Changes#number} or a lower one are seen by {@link Disk#readStored}. */
+    /** Changes with this {@link Changes#number} or a lower one are seen by {@link Disk#readStored}. Any thread may ask. */
     public long durableNumber() {
         return durable;
     }

@@ -16,6 +16,7 @@ import dev.meander.server.range.Replica.Status;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.server.transport.Peers;
+import dev.meander.storage.BlockGuide;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Command;
@@ -54,6 +55,7 @@ public final class Replicas {
     public final RollbackDetector rollback;
     private final Peers peers;
     private final Residency residency;
+    private final BlockGuide guide;
     private final Quarantine quarantine = new Quarantine();
     public final Strain strain;
     private final SnapshotSender snapshotSender;
@@ -75,6 +77,7 @@ public final class Replicas {
             Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> refuse) {
         this.services = services;
         this.states = states;
+        this.guide = disk;
         this.cadence = Cadence.of(services.settings());
         this.syncs = new Syncs(services.loop(), cadence);
         this.scheduler = new ReplicaScheduler(services.loop(), new RoundOutput());
@@ -229,9 +232,9 @@ public final class Replicas {
         return residency.readsForSearch(replica);
     }
 
-    /** See {@link Disk#bytesIn}. Any thread may ask. */
-    public long storedBytes(Span keys) {
-        return residency.storedBytes(keys);
+    /** What the indexes in memory say of the stored rows. */
+    public BlockGuide guide() {
+        return guide;
     }
 
     /** Called when a range has been read into memory. */

@@ -78,7 +78,7 @@ final class Reshaping {
         Replica right = requireNonNull(table.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
         checkState(right.descriptor().getFrozenInto() == left.id(), "range %s is not frozen", right.id());
         RangeMeta meta = RangeState.merged(left.state().meta(), right.state().meta());
-        boolean resident = left.state().resident() || right.state().resident();
+
         left.state().save(persistence.changes());
         right.state().save(persistence.changes());
         if (left.raft().isLeader()) {
@@ -91,8 +91,5 @@ final class Reshaping {
             state.takeOver(left.state(), right.state());
         }
         left.replaceState(state);
-        if (resident) {
-            left.use(services.loop().nanos());
-        }
     }
 }

@@ -163,10 +163,6 @@ final class Residency implements ReplicaHost.Memory {
         return forSearches.isBehind() ? null : new ReplicaReads(replica, forSearches);
     }
 
-    long storedBytes(Span keys) {
-        return disk.bytesIn(keys);
-    }
-
     private boolean isImportedInto(Replica replica) {
         return importing || imported.containsKey(replica);
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One process's use of a disk. Only what has reached the {@link DiskImage} outlives it. */
 public final class SimDisk implements Disk {
@@ -249,6 +250,13 @@ public final class SimDisk implements Disk {
     @Override
     public Span blocksAround(Span span) {
         return image.around(span, drive.blockRows / 2);
+    }
+
+    @Override
+    public Predicate<Span> mayHoldLayers(List<byte[]> prefixes) {
+        return span -> image.isDamaged(span)
+                || image.rows(span).keySet().stream()
+                        .anyMatch(row -> prefixes.stream().anyMatch(prefix -> Changes.startsWith(row.name, prefix)));
     }
 
     @Override
