@@ -10,7 +10,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.server.cluster.Host;
-import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -192,21 +191,23 @@ class OldDiskScenarioTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aWriteSurvivesThoughThePeerThatHoldsItHasForgottenHowFarTheOldDiskGot(long seed) {
+    void aWriteSurvivesThoughThePeerThatHoldsItDoesNotKnowHowFarTheOldDiskGot(long seed) {
         threeServers(seed);
         n3.stop(true);
         stage.world.runFor(5 * SECONDS);
-        // With checkpoints this rare, n2 saves none of the sightings that follow.
-        n2.configure(new Settings(Map.of("checkpoint.ms", "60000")));
-        n2.stop(false);
-        n2.start();
-        stage.world.runFor(10 * SECONDS);
         DiskImage copy = n1.drive.image.copy();
+        // A leader sends an entry before it syncs it, so n2 may never hear of n1's last syncs. Here it hears of none.
+        long id = n1.host().self().getId();
+        stage.cluster.network.setCensor(message -> message.getPeer().getFrom() == id
+                ? message.toBuilder()
+                        .setPeer(message.getPeer().toBuilder().setSyncs(copy.syncedBatches()))
+                        .build()
+                : message);
         stage.put(bike(1), PLACE);
         n1.stop(true);
         n2.stop(true);
         n1.restore(copy);
-        n2.configure(stage.cluster.settings);
+        stage.cluster.network.setCensor(message -> message);
         stage.cluster.machines.forEach(Machine::start);
         awaitItems(2);
         assertThat(stage.finish()).doesNotContainKey("disk.given-up");

@@ -68,7 +68,7 @@ public final class RollbackDetector {
     private final long savedLagBeats;
 
     private final Map<Long, Testimony> testimonies = new HashMap<>();
-    /** The voters that have yet to answer, while it waits. */
+    /** The voters that have yet to answer, while it waits, and the old copies that it waits among. */
     private final Set<Long> unheard = new TreeSet<>();
 
     /** The nodes whose last batch came from an old copy of their disk. */
@@ -208,7 +208,9 @@ public final class RollbackDetector {
         // An outdated peer's word counts too, since it has said all that it ever will.
         if (batch.getTestimony().getBoot() == boot) {
             testimonies.put(from, batch.getTestimony());
-            unheard.remove(from);
+            if (!amongOldCopies) {
+                unheard.remove(from);
+            }
         }
         if (isBehindItsSighting(batch)) {
             // It is from an old copy, or has only been overtaken. The sender can tell which from the answer.

@@ -144,6 +144,13 @@ class RollbackDetectorTest {
         servers.get(2).start(older.get(2));
         servers.get(3).start(older.get(3));
         run(10);
+        assertThat(servers)
+                .extracting(Server::verdict)
+                .containsExactly(
+                        DiskState.Verdict.WAITING,
+                        DiskState.Verdict.WAITING,
+                        DiskState.Verdict.OUTDATED,
+                        DiskState.Verdict.OUTDATED);
         assertThat(newest.detector.isAmongOldCopies()).isTrue();
         assertThat(newest.detector.state().getAwaitedList()).containsExactly(2L, 3L);
     }
