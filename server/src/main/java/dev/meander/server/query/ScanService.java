@@ -26,6 +26,9 @@ public final class ScanService {
     /** A renewal that takes longer may never come. */
     private static final long RENEWAL_NANOS = 500_000_000;
 
+    /** A full or failing disk may never give the page, and the client must have time to ask another. */
+    private static final long PATIENCE_NANOS = 3_000_000_000L;
+
     private final Services services;
     private final Replicas replicas;
     private int scans;
@@ -45,10 +48,15 @@ public final class ScanService {
                     Wire.failed(Failure.Code.OVERLOADED, "the server is reading " + MAX_SCANS + " pages for exports"));
         } else {
             scans++;
-            begin(request, arrival, true, answer -> {
+            Consumer<Message.Builder> once = once(answer -> {
                 scans--;
                 reply.accept(answer);
             });
+            services.loop()
+                    .schedule(
+                            PATIENCE_NANOS,
+                            () -> once.accept(Wire.failed(Failure.Code.MISROUTED, "the server's disk is behind")));
+            begin(request, arrival, true, once);
         }
     }
 
@@ -88,13 +96,17 @@ public final class ScanService {
     }
 
     private void awaitLease(Replica replica, Arrival arrival, Runnable then) {
+        Consumer<Runnable> resume = once(services.loop()::execute);
+        var _ = replica.covers(arrival, () -> resume.accept(then));
+        services.loop().schedule(RENEWAL_NANOS, () -> resume.accept(then));
+    }
+
+    private static <T> Consumer<T> once(Consumer<T> action) {
         AtomicBoolean due = new AtomicBoolean(true);
-        Runnable once = () -> {
+        return argument -> {
             if (due.getAndSet(false)) {
-                services.loop().execute(then);
+                action.accept(argument);
             }
         };
-        var _ = replica.covers(arrival, once);
-        services.loop().schedule(RENEWAL_NANOS, once);
     }
 }
