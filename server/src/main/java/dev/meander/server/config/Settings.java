@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /** The value of every {@link Setting}. */
 public final class Settings {
-    /** A range is in memory whole or not at all, so it splits before it takes too much of that. */
+    /** Dropping a layer loads each range whole, so a range splits before it takes too much of that. */
     private static final int MIN_RANGES_IN_MEMORY = 8;
 
     /** These may rightly differ between servers. */

@@ -157,9 +157,7 @@ final class Residency implements ReplicaHost.Memory {
 
     RangeState.@Nullable Reads readsForSearch(Replica replica) {
         replica.usedNanos = services.loop().nanos();
-        if (!imported.containsKey(replica)) {
-            loadIfRoom(replica);
-        }
+
         return forSearches.isBehind() ? null : new ReplicaReads(replica, forSearches);
     }
 
@@ -183,13 +181,15 @@ final class Residency implements ReplicaHost.Memory {
         }
     }
 
-    /** False if it is resident, or memory is too full for rows that nobody has asked for. */
-    boolean loadIfRoom(Replica replica) {
-        boolean fits = !replica.state().resident() && !replica.isQuarantined() && fitsAmply(replica);
-        if (fits) {
+    void loadIfRoom(Replica replica) {
+        if (isLoadable(replica)) {
             load(replica);
         }
-        return fits;
+    }
+
+    /** False if it is resident, or memory is too full for rows that nobody has asked for. */
+    private boolean isLoadable(Replica replica) {
+        return !replica.state().resident() && !replica.isQuarantined() && fitsAmply(replica);
     }
 
     private boolean fitsAmply(Replica replica) {
@@ -229,15 +229,15 @@ final class Residency implements ReplicaHost.Memory {
         fill();
     }
 
+    /** Of the ranges that fit, loads the one that was used last. */
     private void fill() {
         if (reads > 0 || !wanted.isEmpty()) {
             return;
         }
-        for (Replica replica : table.all()) {
-            if (!imported.containsKey(replica) && loadIfRoom(replica)) {
-                return;
-            }
-        }
+        table.all().stream()
+                .filter(replica -> isLoadable(replica) && !imported.containsKey(replica))
+                .max(Comparator.comparingLong(replica -> replica.usedNanos))
+                .ifPresent(this::load);
     }
 
     /** Evicts until so much more fits, and says whether it does. Whole ranges go last. */
