@@ -6,8 +6,8 @@
  *
  * <ol>
  *   <li>The server's {@link dev.meander.server.base.SharedLock layout lock}. The loop takes it alone to add or remove a
- *       replica, to change a descriptor, and to load or evict rows. So a read sees all of a split or a merge, or none.
- *   <li>The row lock of each range that it reads. The loop takes that alone to apply an entry.
+ *       replica, to change a descriptor, and to load or evict a range whole. So a read sees all of a split or a merge, or none.
+ *   <li>The row lock of each range that it reads. The loop takes that alone to apply an entry, and to add or evict pages.
  * </ol>
  *
  * The writers are the loop and, while it waits for them, the threads that help it apply entries. Only one writer at a time waits for a
@@ -17,7 +17,7 @@
  * lock. A lease may have ended since it took the first, and an item may then have left the last range for the first unseen.
  * So a read of several ranges checks all their leases again at its end, and starts over if one has gone.
  *
- * <p>Everything else goes by message. A read asks the loop to load a range or to renew a lease, and the loop
+ * <p>Everything else goes by message. A read asks the loop to read blocks or to renew a lease, and the loop
  * collects each thread's {@link dev.meander.server.query.ReadLog} at its tick.
  */
 package dev.meander.server.query;
