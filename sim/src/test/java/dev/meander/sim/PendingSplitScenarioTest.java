@@ -7,20 +7,74 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.world.World;
 import dev.meander.wire.Command;
 import dev.meander.wire.Message;
 import dev.meander.wire.RaftMessage;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot of a range that has split must not cost the new ranges a copy that they need. */
 class PendingSplitScenarioTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damagedFollowersKeepTheRowsOfANewRangeUntilTheyHaveItsCopy(boolean restarted) {
+        Stage stage = new Stage(1, 3, Map.of());
+        List<Point> places = Stream.of(new Point(48.85, 2.35), new Point(-33.86, 151.2))
+                .sorted(Comparator.comparingLong(Point::cell))
+                .toList();
+        Point other = places.getFirst();
+        Point kept = places.getLast();
+        Key cut = new Key(kept.cell(), 0);
+        stage.put(bike(0), kept);
+        stage.put(bike(1), other);
+        stage.world.runFor(2 * SECONDS);
+        Machine leader = stage.leader(cut);
+        List<Machine> followers = stage.cluster.machines.stream()
+                .filter(machine -> machine != leader)
+                .toList();
+
+        // The followers log the split and cannot apply it. They get copies only of the old range, and only after it.
+        boolean[] split = {false};
+        stage.cluster.network.setCensor(message -> message.getSnapshot().hasRecord()
+                        && (!split[0]
+                                || Wire.span(message.getSnapshot().getRecord().getRange())
+                                        .contains(cut))
+                ? Message.getDefaultInstance()
+                : message);
+        for (Machine follower : followers) {
+            follower.drive.scrubNanos = World.MILLIS;
+            follower.drive.damage(new Span(new Key(other.cell(), 0), new Key(other.cell() + 1, 0)));
+        }
+        stage.world.runFor(100 * World.MILLIS);
+        stage.put(bike(2), kept);
+        stage.split(cut);
+        split[0] = true;
+        stage.world.runFor(20 * SECONDS);
+        assertThat(followers).allMatch(follower -> !follower.drive.image.isDamaged(Span.ALL));
+
+        leader.stop(true);
+        leader.wipe();
+        leader.start();
+        if (restarted) {
+            followers.forEach(follower -> follower.stop(true));
+            followers.forEach(Machine::start);
+        }
+        stage.cluster.network.setCensor(message -> message);
+        assertThat(new Operator(stage.cluster).recover().gone().count()).isZero();
+        stage.finish();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aFollowerThatHasLoggedASplitKeepsTheNewRangeThoughItMissesTheCommit(long seed) {

@@ -4,6 +4,9 @@ import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica.Status;
 import dev.meander.server.reconfig.RangeMerge;
@@ -12,6 +15,7 @@ import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.Server;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Makes, activates and removes one server's replicas. A replica takes part in Raft only once a checkpoint holds it. */
@@ -23,6 +27,7 @@ final class Lifecycle {
     private final Residency residency;
     private final RollbackDetector rollback;
     private final Consumer<Replica> onActive;
+    final Remnants remnants;
 
     Lifecycle(
             ReplicaHost.Parts parts,
@@ -30,7 +35,9 @@ final class Lifecycle {
             Persistence persistence,
             Residency residency,
             RollbackDetector rollback,
+            Remnants remnants,
             Consumer<Replica> onActive) {
+        this.remnants = remnants;
         this.parts = parts;
         this.table = table;
         this.persistence = persistence;
@@ -101,7 +108,7 @@ final class Lifecycle {
             if ((left == null || !RangeMerge.mayYetAbsorb(left.descriptor(), replica.descriptor()))
                     && mayDiscard(replica, successor)
                     && livesOnElsewhere(replica)) {
-                destroy(replica);
+                supersede(replica, Wire.span(successor));
             }
         }
     }
@@ -145,6 +152,34 @@ final class Lifecycle {
         erase(replica.span());
     }
 
+    /** As {@link #destroy}, for one whose place a later range takes. See {@link #makeWay}. */
+    void supersede(Replica replica, Span successor) {
+        services.counters().count(REPLICAS_REMOVED);
+        makeWay(replica, successor);
+        retire(replica);
+    }
+
+    /**
+     * Erases the replica's rows, but for those outside the span that takes their place: these have split off, and become a
+     * remnant. A home leaves none, since the ground can rebuild it.
+     */
+    void makeWay(Replica replica, Span successor) {
+        SpanSet splitOff = new SpanSet(List.of(replica.span()));
+        splitOff.remove(successor);
+        if (replica.kind() == RangeKind.GROUND && !splitOff.isEmpty()) {
+            remnants.keep(replica, splitOff.spans());
+            erase(replica.span().intersect(successor));
+        } else {
+            erase(replica.span());
+        }
+    }
+
+    void eraseNeedlessRemnants() {
+        remnants.wholeElsewhere(members -> rollback.isInTouchWith(
+                        members, services.node(), services.loop().nanos()))
+                .forEach(this::erase);
+    }
+
     /** Removes the replica but not its rows. */
     void retire(Replica replica) {
         replica.status = Status.REMOVED;
@@ -158,5 +193,6 @@ final class Lifecycle {
     void erase(Span span) {
         persistence.changes().deleteRows(span);
         parts.quarantine().erased(span);
+        remnants.erased(span);
     }
 }

@@ -53,6 +53,10 @@ public final class ReplicaAdmin {
         return table.notHere(key);
     }
 
+    public Remnants remnants() {
+        return lifecycle.remnants;
+    }
+
     public RangeState.Factory states() {
         return states;
     }

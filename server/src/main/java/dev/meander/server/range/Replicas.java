@@ -97,7 +97,14 @@ public final class Replicas {
         this.snapshotSender = new SnapshotSender(services, persistence);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
                 services, cadence, peers, quarantine, batcher, syncs, scheduler, persistence, residency, new Host());
-        this.lifecycle = new Lifecycle(parts, table, persistence, residency, rollback, this::redeliver);
+        this.lifecycle = new Lifecycle(
+                parts,
+                table,
+                persistence,
+                residency,
+                rollback,
+                new Remnants(services, disk, persistence, saved.remnants()),
+                this::redeliver);
         this.parallelApply = new ParallelApply(
                 services.loop(),
                 services.settings().applyThreads(services.loop().processors()));
@@ -267,6 +274,7 @@ public final class Replicas {
         }
         if (confirmed()) {
             quarantine.outside(all().stream().map(Replica::span)).forEach(lifecycle::erase);
+            lifecycle.eraseNeedlessRemnants();
         }
         inbox.tick(now);
         snapshotReceiver.tick(now);

@@ -13,6 +13,7 @@ import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.RaftState;
+import dev.meander.wire.RemnantRecords;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,10 +33,12 @@ public record SavedState(
         MapReply servers,
         List<ReplicaRecord> replicas,
         Map<Long, Long> removed,
-        List<Long> pendingRecords) {
+        List<Long> pendingRecords,
+        RemnantRecords remnants) {
     static final int FORMAT = 1;
     static final long NODE_RECORD = 1;
     static final long SERVERS_RECORD = 2;
+    static final long REMNANTS_RECORD = 3;
 
     /** A disk that has never been in a cluster is given a new node id. */
     public static SavedState read(Disk.Recovered recovered, RandomGenerator random) {
@@ -58,6 +61,7 @@ public record SavedState(
                 .setNode(Ids.newNode(random))
                 .build();
         MapReply servers = MapReply.getDefaultInstance();
+        RemnantRecords remnants = RemnantRecords.getDefaultInstance();
         List<ReplicaRecord> replicas = new ArrayList<>();
         Map<Long, Long> removed = new HashMap<>();
         Map<Long, List<Change>> pending = PendingRecords.read(recovered.records());
@@ -73,6 +77,8 @@ public record SavedState(
                         FORMAT);
             } else if (id == SERVERS_RECORD) {
                 servers = Protos.parse(MapReply.parser(), entry.getValue());
+            } else if (id == REMNANTS_RECORD) {
+                remnants = Protos.parse(RemnantRecords.parser(), entry.getValue());
             } else if (PendingRecords.owns(id)) {
                 pendingRecords.add(id);
             } else if (id < 0) {
@@ -101,6 +107,6 @@ public record SavedState(
                 .addAllSightings(sightings)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
                 .build();
-        return new SavedState(node, servers, replicas, removed, pendingRecords);
+        return new SavedState(node, servers, replicas, removed, pendingRecords, remnants);
     }
 }

@@ -202,15 +202,17 @@ final class SnapshotReceiver {
         for (Replica other : List.copyOf(table.overlapping(span))) {
             if (other.id() != record.getRange().getId()) {
                 services.counters().count(SNAPSHOTS_OVER_MERGE);
-                lifecycle.destroy(other);
+                lifecycle.supersede(other, span);
             }
         }
         RangeState state = states.create(span, record.getMeta());
+        if (replica != null) {
+            lifecycle.makeWay(replica, span);
+        }
         lifecycle.erase(span);
         if (replica == null) {
             residency.loadIfRoom(lifecycle.create(record, state, false));
         } else {
-            lifecycle.erase(replica.span());
             replica.restore(record, state);
             lifecycle.activateOnceSaved(replica, () -> {});
         }

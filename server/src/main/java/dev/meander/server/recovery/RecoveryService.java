@@ -49,8 +49,8 @@ public final class RecoveryService {
         this.services = services;
         this.host = host;
         this.replicas = replicas;
-        this.setAside = setAside;
-        this.surveyor = new Surveyor(services, host, replicas, setAside);
+        this.setAside = new WithRemnants(setAside, replicas.remnants());
+        this.surveyor = new Surveyor(services, host, replicas, this.setAside);
         this.fences = new Fences(services);
         this.leaders = new LeaderRequests(services, host, replicas);
     }

@@ -26,6 +26,9 @@ final class DiskCheck {
     /** Records with lower ids are about the server itself. */
     private static final long FIRST_RANGE_ID = 1 << 16;
 
+    /** The record of the rows that wait for their keys to be whole elsewhere. At rest there are none. */
+    private static final long REMNANTS_ID = 3;
+
     private record Row(ItemName name, Key key) {}
 
     private record Whereabouts(long cell, long version, long deadline) {}
@@ -40,6 +43,9 @@ final class DiskCheck {
     boolean ready() {
         Map<Long, Long> applied = new HashMap<>();
         for (Machine machine : cluster.running()) {
+            if (machine.drive.image.records().containsKey(REMNANTS_ID)) {
+                return false;
+            }
             for (Map.Entry<Long, Long> range : machine.node().appliedIndexes().entrySet()) {
                 ReplicaRecord saved = record(machine, range.getKey());
                 long index = range.getValue();

@@ -1,0 +1,163 @@
+package dev.meander.server.range;
+
+import com.google.common.collect.Lists;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Members;
+import dev.meander.wire.NodeRecord;
+import dev.meander.wire.RemnantRecords;
+import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The rows that replicas have left behind, until their keys are known to be whole elsewhere.
+ *
+ * <p>A follower that has missed a split, or cannot apply it for a bad block, takes a snapshot of what is left of its range.
+ * Only then can it take the new ranges, which until that moment may have no copy but their leader's. So the rows of their
+ * keys stay on the disk, with the follower's last record, as a <em>remnant</em>. Nothing but a recovery reads one, and to
+ * that it looks like a set-aside folder in which all other keys are damaged.
+ */
+public final class Remnants {
+    private record Remnant(ReplicaRecord record, SpanSet keys) {}
+
+    private final Services services;
+    private final Disk disk;
+    private final Persistence persistence;
+
+    /** By the name that a recovery knows each by. No two share a key, and no replica has one of their keys. */
+    private final SortedMap<String, Remnant> byName = new TreeMap<>();
+
+    Remnants(Services services, Disk disk, Persistence persistence, RemnantRecords saved) {
+        this.services = services;
+        this.disk = disk;
+        this.persistence = persistence;
+        saved.getRemnantsList()
+                .forEach(remnant -> add(remnant.getRecord(), Lists.transform(remnant.getKeysList(), Wire::span)));
+    }
+
+    /** To be called before the replica changes, and before any of its rows are erased. */
+    void keep(Replica replica, List<Span> keys) {
+        replica.state().save(persistence.changes());
+        add(replica.record(), keys);
+        save();
+    }
+
+    private void add(ReplicaRecord record, List<Span> keys) {
+        String name =
+                "remnant-" + record.getRange().getId() + "." + record.getRange().getGeneration();
+        byName.put(name, new Remnant(record, new SpanSet(keys)));
+    }
+
+    /** The next checkpoint erases the span's rows. */
+    void erased(Span span) {
+        if (byName.values().stream().anyMatch(remnant -> remnant.keys.overlaps(span))) {
+            byName.values().forEach(remnant -> remnant.keys.remove(span));
+            byName.values().removeIf(remnant -> remnant.keys.isEmpty());
+            save();
+        }
+    }
+
+    /**
+     * The keys of ranges that have elected a leader without this server, and most of whose voters are in touch. A range that
+     * this server belongs to replaces the remnant by its snapshot.
+     */
+    List<Span> wholeElsewhere(Predicate<Members> isInTouch) {
+        List<Span> whole = new ArrayList<>();
+        for (Remnant remnant : byName.values()) {
+            for (Span keys : remnant.keys.spans()) {
+                for (ClusterMap.Route route : services.map().routes(keys)) {
+                    if (route.range().getGeneration()
+                                    > remnant.record.getRange().getGeneration()
+                            && route.hint().getLeader() != 0
+                            && Wire.replicaOn(route.range(), services.node()) == 0
+                            && isInTouch.test(route.range().getMembers())) {
+                        whole.add(route.span().intersect(keys));
+                    }
+                }
+            }
+        }
+        return whole;
+    }
+
+    private void save() {
+        RemnantRecords.Builder all = RemnantRecords.newBuilder();
+        byName.values()
+                .forEach(remnant -> all.addRemnantsBuilder()
+                        .setRecord(remnant.record)
+                        .addAllKeys(Lists.transform(remnant.keys.spans(), Wire::of)));
+        if (byName.isEmpty()) {
+            persistence.changes().deleteRecord(SavedState.REMNANTS_RECORD);
+        } else {
+            persistence
+                    .changes()
+                    .putRecord(SavedState.REMNANTS_RECORD, all.build().toByteArray());
+        }
+    }
+
+    /** Each as a folder of this server that has just one replica. */
+    public SortedMap<String, Disk.Recovered> asFolders() {
+        byte[] node = NodeRecord.newBuilder()
+                .setFormat(SavedState.FORMAT)
+                .setNode(services.node())
+                .setCluster(persistence.cluster())
+                .build()
+                .toByteArray();
+        SortedMap<String, Disk.Recovered> folders = new TreeMap<>();
+        byName.forEach((name, remnant) -> {
+            Map<Long, byte[]> records = Map.of(
+                    SavedState.NODE_RECORD, node, remnant.record.getRange().getId(), remnant.record.toByteArray());
+            folders.put(name, new Disk.Recovered(new TreeMap<>(records), List.of(), false));
+        });
+        return folders;
+    }
+
+    public boolean has(String name) {
+        return byName.containsKey(name);
+    }
+
+    /** Gives the reader the remnant's rows in the span, and tells it that it has skipped all other keys. */
+    public void read(String name, Span span, Disk.RowReader reader, Runnable done) {
+        SpanSet skipped = new SpanSet(List.of(span));
+        Disk.RowReader own = new Disk.RowReader() {
+            @Override
+            public void row(Key key, byte[] rowName, byte[] value) {
+                if (!skipped.contains(key)) {
+                    reader.row(key, rowName, value);
+                }
+            }
+
+            @Override
+            public boolean salvages() {
+                return true;
+            }
+
+            @Override
+            public void skipped(Span keys) {
+                reader.skipped(keys);
+            }
+
+            @Override
+            public void end() {
+                skipped.spans().forEach(reader::skipped);
+                reader.end();
+            }
+        };
+        persistence.checkpointSoon(() -> {
+            Remnant remnant = byName.get(name);
+            if (remnant != null) {
+                remnant.keys.spans().forEach(skipped::remove);
+            }
+            disk.read(span, own, _ -> done.run(), done);
+        });
+    }
+}
