@@ -18,7 +18,7 @@ public final class StoredData implements AutoCloseable {
 
     /** With {@code salvage}, the log ends wherever it stops being whole, and a missing run counts as damaged. */
     StoredData(Path data, Segments.Medium medium, boolean salvage) throws IOException {
-        manifest = DataFolder.version(data) == 1 ? FormatOneCatalog.read(data) : Manifest.read(data);
+        manifest = version(data, salvage) == 1 ? FormatOneCatalog.read(data) : Manifest.read(data);
         Checkpoint checkpoint = manifest.commit().checkpoint();
         segments = new Segments(data.resolve(DataFolder.LOG), medium, checkpoint.logPosition());
         try {
@@ -35,6 +35,18 @@ public final class StoredData implements AutoCloseable {
                 throw new DamagedDiskException("the manifest has lost the commit that removed " + e.getFile(), e);
             }
             throw e;
+        }
+    }
+
+    /** The format file only names the version, which the other files show too. */
+    private static int version(Path data, boolean salvage) throws IOException {
+        try {
+            return DataFolder.version(data);
+        } catch (DamagedDiskException e) {
+            if (!salvage) {
+                throw e;
+            }
+            return Presence.exists(data.resolve(FormatOneCatalog.FOLDER)) ? 1 : DataFolder.VERSION;
         }
     }
 

@@ -62,6 +62,30 @@ class DamageTest {
         assertThat(detected).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"data/format", FIRST_SEGMENT})
+    void aDamagedFolderOpensForReadingAndStaysAsItIs(String damaged) throws IOException {
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            Changes changes = model.changes(10);
+            model.putRecord(changes, 100);
+            driver.checkpoint(changes);
+        }
+        Files.write(dir.resolve(damaged), new byte[10]);
+        mirror(dir.resolve("data"), copy);
+        assertThatThrownBy(() -> new Driver(dir, Segments.Medium.STANDARD)).isInstanceOf(DamagedDiskException.class);
+
+        try (FileDisk disk = FileDisk.openDamaged(dir, Runnable::run, failure -> {})) {
+            Disk.Recovered left = disk.recover();
+            assertThat(left.lostWrites()).isTrue();
+            assertThat(left.records()).containsKey(100L);
+            disk.checkpoint(model.changes(10), () -> {});
+        }
+        assertThat(files(dir.resolve("data")))
+                .hasSameSizeAs(files(copy))
+                .allSatisfy(file -> assertThat(file)
+                        .hasSameBinaryContentAs(copy.resolve(dir.resolve("data").relativize(file))));
+    }
+
     @Test
     void eitherCopyOfTheManifestIsEnough() throws IOException {
         for (String name : List.of("a", "b", "a")) {
