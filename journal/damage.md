@@ -41,9 +41,25 @@ complete. Forbidding it to vote would be simpler, but a power cut that tears two
 The doubt also ends when another voter that ran throughout has vouched for the disk, or two of three could not go on after one torn write. That leaves one case, of three faults:
 the leader and a follower lose power, the follower's last synced write decays, and the third had not received it.
 
-A hole before the last group is certain loss, and the disk is still set aside. The log holds half a second, so this is a small target.
+A hole before the last group is certain loss. At first the disk was set aside at once, which kept its rows, but its server could then no longer vouch for
+its peers: three servers that lost power, one of them with a hole, needed an operator. It now opens read-only and calls itself an old copy, so it takes the path that
+those already have. Cutting the log at the hole, as at a doubtful end, would have erased what lies beyond it.
 
 Groups are now padded to 4 KiB. The kernel wrote the whole page anyway, so the device sees no more bytes.
+
+## Remnants
+
+A quarantined follower cannot apply a split. The snapshot of what is left of its range erased the new ranges' rows, and their own snapshots are refused until then,
+since replicas never overlap. With the other follower damaged, stale or dead, the leader had the only copy for that moment.
+
+| Option | |
+|---|---|
+| Wait until the new ranges have a majority | They cannot get one while both followers wait. |
+| Take the new ranges first, and trim the old replica | Its log would no longer fit its span, and a restart may find it undamaged. |
+| Take all the snapshots in one checkpoint | Up to 65 transfers, from several leaders. |
+| **Leave the rows, with the old record** | One more record on the disk. To `recover` it is a folder whose other keys are damaged, so the plan needed no change. |
+
+Homes leave none: a home with missing rows is never used, and the ground rebuilds it.
 
 ## RocksDB goes
 

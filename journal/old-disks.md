@@ -73,6 +73,31 @@ acknowledgement comes after the leader's own sync. Instead a restarted replica w
 It keeps its boot id, so the old check never ran. Its count of syncs goes back, but so does that of a batch that was overtaken, and the receiver cannot
 tell which. So it drops the batch and answers with the count that it has seen, and the sender, who knows its present count, judges.
 
+## The last of several copies
+
+`meander check` once showed stale copies of moved items for 9 s, after all six disks were restored from snapshots. The last snapshots have nobody to prove
+them old, and a sighting reached the disk only with the next checkpoint, so "the last" was all those of half a second. Two or three such servers are majorities
+of some ranges. Those ranges ended at different moments, and took writes before `recover` had run. A home then moved an item from where it thought the item was,
+and the ground kept another copy. We had assumed that a restore always costs every range its majority.
+
+| Option | |
+|---|---|
+| An old copy's word counts for nothing | One old disk after a loss of power would need an operator, and three servers heal from that today. |
+| Compare homes and ground at every cold start | Exact, but adds 5 to 11 s for each million items to every loss of power. |
+| Vector clocks on every message | Exact, and grows with the cluster. |
+| Two old copies among the peers, and no witness at first hand: wait for `recover` | Chosen. One old disk is a fault; two at a cold start are a restore. |
+| Sightings in every batch of the log | Chosen too: the proof is then as new as the disk. About 30 bytes for each peer heard since the last batch. |
+
+| Runs with a wrong answer | Before | After |
+|---|---|---|
+| Simulator, copies 100 to 250 ms apart | 5 of 48 | 0 of 48 |
+| The same, 10 to 60 ms | not run | 0 of 48 |
+| The same, 1 to 10 ms | not run | 2 of 48 |
+| `check --faults snapshots`, with its pauses between copies cut to 1 to 60 ms; five restores a run | 2 of 2 | 0 of 2 |
+
+What is left is a dependency that passes through a server's memory, or in a step, which carries no count of syncs. The guarantees state it. With the check's
+usual pauses, 18 restores on the old code showed nothing, and neither did the first 60 simulated ones, at 100 to 400 ms: the gaps had to be shorter than a checkpoint.
+
 ## When a disk is given up
 
 | Place | Before | Now |
@@ -106,5 +131,5 @@ They found:
 - A copy from before a server had joined. It kept its id and counted as a new disk, until its old peers exposed it in the middle of a recovery (3 of 7,000). A disk that is in no cluster now gets a new id at each start.
 - **A new range with one copy.** Both followers of a range that had split took snapshots of what was left of it, which delete the rows of the other parts, and then the leader's disk
   was lost before it had sent those. The seed needed a bad block too, but `PendingSplitScenarioTest` does it with one lost disk. The follower that made the split's majority has the entry and lacks only
-  the news that it is committed. The map has that news, since the parts' ids are random, so it now applies the split first. Keeping the cut-off rows as a remnant for `recover` would also cover a damaged
-  follower and a stale one, but needs a second kind of copy on the disk, and was not built.
+  the news that it is committed. The map has that news, since the parts' ids are random, so it now applies the split first. A damaged follower cannot do that, nor can a stale one; for those, see
+  [remnants](damage.md#remnants).

@@ -57,6 +57,9 @@ why a home with a bad block is not used at all.
 - *Telling a given-up server when it next speaks is enough.* Two paused replicas hear from each other a round trip after they wake, and
   from anybody else only after dialling again. In the simulator they renewed their leases. A server that has stood still for as long as a
   survey takes now asks for its own record first.
+- *The sound half of a damaged home can be used.* The plan judged each part of a logged split by itself, and the rebuild, which replays the whole copy, refused
+  it. One seed in 48,000 stopped there, and would have every time.
+- *Some server always answers.* When every disk is given up, all servers restart at once, and the census found none.
 - *Sorting the evidence by name is cheap enough.* It was three quarters of the coordinator's samples. Grouping by the names' hash, as pages
   come in, took a look at a million items from 15 s of user CPU to 10.
 
