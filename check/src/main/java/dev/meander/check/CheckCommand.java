@@ -1,5 +1,6 @@
 package dev.meander.check;
 
+import dev.meander.check.fault.Backups;
 import dev.meander.check.fault.FaultKind;
 import dev.meander.check.fault.Folders;
 import dev.meander.check.fault.Nemesis;
@@ -10,6 +11,7 @@ import dev.meander.check.history.Promise;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.judge.Judge;
 import dev.meander.check.judge.Verdicts;
+import dev.meander.check.load.Archive;
 import dev.meander.check.load.Clients;
 import dev.meander.check.load.Import;
 import dev.meander.check.load.Load;
@@ -52,6 +54,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class CheckCommand implements Callable<Integer> {
     private static final String HISTORY = "history.jsonl";
 
+    /** Little memory, and ranges of many pages. */
+    private static final Map<String, String> COLD_SETTINGS = Map.of("memory.mb", "8", "range.max-items", "1000");
+
     @Option(names = "--seed", description = "Chooses the load and the faults. Default: 1.")
     private long seed = 1;
 
@@ -75,6 +80,12 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Option(names = "--import", description = "In place of the usual load, import new items all the time.")
     private boolean importing;
+
+    @Option(names = "--cold", description = "Beside the load, keep small items of three times the servers' memory.")
+    private boolean cold;
+
+    @Option(names = "--backups", description = "Beside the load, take backups, and check what a restore of each gives.")
+    private boolean backingUp;
 
     @Option(names = "--rate", paramLabel = "N", description = "About this many calls or rows a second. Default: 1000.")
     private int rate = 1000;
@@ -124,6 +135,9 @@ public final class CheckCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "faults are injected only into the check's own cluster; give --faults none");
         }
+        if (target.given() && (cold || backingUp)) {
+            throw new IllegalArgumentException("--cold and --backups need the check's own cluster");
+        }
         if (nodes < 3 || nodes > 30 || seconds < 0 || rate < 1) {
             throw new IllegalArgumentException(
                     "--nodes must be from 3 to 30, --duration at least 0 and --rate at least 1");
@@ -144,6 +158,9 @@ public final class CheckCommand implements Callable<Integer> {
         } else {
             if (importing) {
                 settings.putIfAbsent("range.max-items", Integer.toString(Import.rangeItems(rate)));
+            }
+            if (cold) {
+                COLD_SETTINGS.forEach(settings::putIfAbsent);
             }
             try (Rig rig = new Rig(folder.resolve("cluster"), nodes, port, settings, kinds)) {
                 rig.open();
@@ -170,8 +187,18 @@ public final class CheckCommand implements Callable<Integer> {
                 Watcher watcher = new Watcher(recorder, target.connect(options.withTimeout(Duration.ofSeconds(2))));
                 Clients clients = new Clients(recorder, options, target::connect, gateway)) {
             Probes probes = new Probes(clients, world);
-            try (Load load = importing ? new Import(clients, world, seed) : new Workload(clients, world, seed)) {
+            try (Load load = importing ? new Import(clients, world, seed) : new Workload(clients, world, seed);
+                    Archive archive = cold && rig != null
+                            ? new Archive(clients, world, seed, rig.megabytesBeyondMemory())
+                            : null;
+                    Backups backups = backingUp && rig != null ? new Backups(rig, recorder, clients, seed) : null) {
+                if (archive != null) {
+                    archive.start(recorder, 0.2 * rate);
+                }
                 load.start(rate);
+                if (backups != null) {
+                    backups.start();
+                }
                 say("The load is running, in layers that begin with check-" + world.run());
                 if (rig == null || kinds.isEmpty()) {
                     long start = recorder.now();
@@ -187,7 +214,7 @@ public final class CheckCommand implements Callable<Integer> {
             say("The load has ended. Reading everything back");
             recorder.expect(
                     Promise.DURABLE,
-                    "a final export and search that agree",
+                    "a final export, search, counts and gets that agree",
                     Tasks.eventually(probes::readEverything),
                     watcher.trouble());
         }

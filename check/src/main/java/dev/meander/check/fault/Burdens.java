@@ -23,7 +23,7 @@ record Burdens(Outages outages, Health health, RandomGenerator random) {
     /** Each server is given three times its {@code memory.mb}, and one restarts with it. */
     String tooMuchData(String server) {
         Rig rig = outages.rig();
-        long megabytes = rig.memoryMegabytes() * rig.servers().size();
+        long megabytes = rig.megabytesBeyondMemory();
         Hoard hoard = outages.probes().hoard(random);
         outages.recorder().expect(WHOLE, "data beyond memory.mb was saved", hoard.fill(megabytes), outages.trouble());
         rig.kill(List.of(server));

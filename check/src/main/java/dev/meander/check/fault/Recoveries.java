@@ -10,7 +10,6 @@ import dev.meander.check.history.Event.Tally;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.load.Tasks;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,21 +19,18 @@ import tools.jackson.databind.JsonNode;
 
 /** Faults that take an operator and {@code meander recover}, and after which some recent writes may be gone. */
 record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, RandomGenerator random) {
-    /** A write that was acknowledged this long ago in a healthy cluster has reached its third replica. */
-    private static final Duration SPREAD = Duration.ofSeconds(3);
-
     /**
      * One replica of some ground loses its disk, and another is away until it has been given up. Half the time the
      * survivor has missed the last seconds.
      */
     String loseMajority() {
-        Tasks.sleep(SPREAD);
+        Tasks.sleep(Loss.SPREAD);
         Target target = outages.target(random);
         String wiped = target.replicas().get(0);
         List<String> away = target.replicas().subList(1, 2);
         List<String> lagging = random.nextBoolean() ? target.replicas().subList(2, 3) : List.of();
         boolean paused = random.nextBoolean();
-        long since = recorder.now() - SPREAD.toNanos();
+        long since = recorder.now() - Loss.SPREAD.toNanos();
         if (!lagging.isEmpty()) {
             rig.kill(lagging);
             Tasks.sleep(random, 3000, 5000);
@@ -47,7 +43,7 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         rig.start(List.of(wiped));
         outages.probe(target.sample());
 
-        Set<Long> announced = lostRanges(rig.command("recover"));
+        Set<Long> announced = lostRanges(Commands.report(rig.cluster, "recover"));
         long start = recorder.now();
         JsonNode report = acceptLoss(target);
         recorder.add(new Loss(since, until, start, List.copyOf(lostRanges(report)), setBack(report)));
@@ -71,15 +67,16 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         return wiped + " wiped, " + away + (paused ? " paused, " : " killed, ") + lagging + " behind";
     }
 
-    /** Every disk is copied, one after the other, and all are set back to those copies. */
+    /** Every disk is copied, one after the other, and all are set back to those copies. The closer together they are taken, the harder an old one is to tell. */
     String restoreSnapshots() {
         Target target = outages.target(random);
         List<String> servers = new ArrayList<>(rig.servers());
         Collections.shuffle(servers, random);
+        boolean close = random.nextBoolean();
         long since = recorder.now();
         for (String server : servers) {
             rig.snapshot(server);
-            Tasks.sleep(random, 100, 6000 / servers.size());
+            Tasks.sleep(random, close ? 1 : 100, close ? 60 : 6000 / servers.size());
         }
         rig.kill(servers);
         long until = recorder.now();
@@ -94,7 +91,7 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
     }
 
     private JsonNode acceptLoss(Target target) {
-        JsonNode report = rig.command("recover", "--accept-loss");
+        JsonNode report = Commands.report(rig.cluster, "recover", "--accept-loss");
         recorder.expect(
                 WHOLE,
                 "recover returned when the cluster served",
@@ -111,7 +108,7 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
 
     private void expectNothingLeft() {
         health.await();
-        JsonNode report = rig.command("recover");
+        JsonNode report = Commands.report(rig.cluster, "recover");
         recorder.expect(
                 DURABLE,
                 "recover found nothing more to do",

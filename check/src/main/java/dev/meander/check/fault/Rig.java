@@ -6,7 +6,6 @@ import dev.meander.launch.LaunchException;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,10 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The check's own cluster, behind proxies, and what can be done to its processes. */
 public final class Rig implements AutoCloseable {
@@ -27,11 +25,15 @@ public final class Rig implements AutoCloseable {
 
     private static final String MEMORY = "memory.mb";
     private static final int HEAP_MEGABYTES = 512;
+    private static final List<String> HEAP = List.of("-Xmx" + HEAP_MEGABYTES + "m");
 
     /** How far the proxies' ports are above the cluster's. */
     private static final int PROXY_PORTS = 100;
 
+    private static final int SPARE_PORTS = 190;
+
     public final LocalCluster cluster;
+    private final List<LocalCluster> clusters = new CopyOnWriteArrayList<>();
     private final Switchboard switchboard = new Switchboard();
     private final List<String> servers = new ArrayList<>();
     private final Thread onExit;
@@ -47,11 +49,12 @@ public final class Rig implements AutoCloseable {
         all.putAll(settings);
         this.port = port;
         cluster = LocalCluster.create(dir, nodes, port, all, true);
-        cluster.jvmFlags(List.of("-Xmx" + HEAP_MEGABYTES + "m"));
+        cluster.jvmFlags(HEAP);
+        clusters.add(cluster);
         long memory = Long.parseLong(all.getOrDefault(MEMORY, "0"));
         memoryMegabytes = memory == 0 ? HEAP_MEGABYTES / 2 : memory;
         clocks = faults.stream().anyMatch(FaultKind::needsCompiler) ? new Clocks(dir.resolve("clocks")) : null;
-        onExit = new Thread(cluster::kill);
+        onExit = new Thread(() -> clusters.forEach(LocalCluster::kill));
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
@@ -73,8 +76,9 @@ public final class Rig implements AutoCloseable {
         return Objects.requireNonNull(clocks);
     }
 
-    long memoryMegabytes() {
-        return memoryMegabytes;
+    /** So much data gives each server three times its {@code memory.mb}, with three copies of it. */
+    public long megabytesBeyondMemory() {
+        return memoryMegabytes * servers.size();
     }
 
     /** Those in service. */
@@ -142,33 +146,14 @@ public final class Rig implements AutoCloseable {
         return cluster.folder(server).resolveSibling(server + ".copy");
     }
 
-    /** Runs {@code meander} against this cluster, as an operator would, and gives what it prints as JSON. */
-    JsonNode command(String... arguments) {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "dev.meander.cli.Main"));
-        command.addAll(List.of(arguments));
-        command.addAll(List.of("--json", "--cluster", cluster.dir().toString()));
-        Path log = cluster.log("commands");
-        Path printed = log.resolveSibling("command.json");
-        try {
-            Process process = new ProcessBuilder(command)
-                    .redirectError(Redirect.appendTo(log.toFile()))
-                    .redirectOutput(printed.toFile())
-                    .start();
-            if (!Tasks.eventually(() -> !process.isAlive()) || process.exitValue() != 0) {
-                process.destroyForcibly();
-                throw new LaunchException("meander " + String.join(" ", arguments) + " failed; see " + log);
-            }
-            return new JsonMapper().readTree(printed);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** A second cluster, of one server, to which no fault is done. */
+    LocalCluster startSpare() {
+        LocalCluster spare = LocalCluster.create(
+                cluster.dir().resolveSibling("spare"), 1, port == 0 ? 0 : port + SPARE_PORTS, Map.of(), false);
+        clusters.add(spare);
+        spare.jvmFlags(HEAP);
+        spare.start();
+        return spare;
     }
 
     void freeze(List<String> victims) {
@@ -216,7 +201,7 @@ public final class Rig implements AutoCloseable {
     @Override
     public void close() {
         try (switchboard) {
-            cluster.kill();
+            clusters.forEach(LocalCluster::kill);
             Runtime.getRuntime().removeShutdownHook(onExit);
         }
     }

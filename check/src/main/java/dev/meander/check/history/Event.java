@@ -59,8 +59,15 @@ public sealed interface Event {
             Map<String, Object> fields,
             boolean expires)
             implements Event {
+        /** For an item that was restored, and so has lost the version that its write got. */
+        public static final long NO_VERSION = -1;
+
         public Copy {
             fields = Objects.requireNonNullElse(fields, Map.of());
+        }
+
+        public Copy restored() {
+            return new Copy(number, item, place, value, NO_VERSION, fields, expires);
         }
 
         public Copy numbered(int other) {
@@ -121,6 +128,9 @@ public sealed interface Event {
      */
     record Loss(
             long since, long until, long accepted, @Nullable List<Long> ranges, List<String> setBack) implements Event {
+        /** A write that was acknowledged this long ago in a healthy cluster has reached its third replica. */
+        public static final Duration SPREAD = Duration.ofSeconds(3);
+
         public boolean threatens(Call write) {
             return write.end >= since && write.start <= until;
         }

@@ -34,7 +34,9 @@ public record Query(
         /** Every page of a nearest search, one after the other. */
         PAGED,
         GET,
-        EXPORT
+        EXPORT,
+        /** All that a backup gave back when it was restored. */
+        BACKUP
     }
 
     public Query {
@@ -85,8 +87,8 @@ public record Query(
         return item.substring(item.indexOf('/') + 1);
     }
 
-    /** Whether it reads the ground, as a get and an export need not. */
+    /** Whether it asks for an area. */
     public boolean searches() {
-        return kind != Kind.GET && kind != Kind.EXPORT;
+        return kind != Kind.GET && kind != Kind.EXPORT && kind != Kind.BACKUP;
     }
 }

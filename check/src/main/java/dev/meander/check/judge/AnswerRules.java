@@ -19,7 +19,6 @@ import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.judge.Life.State;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -33,7 +32,7 @@ import java.util.stream.Stream;
 /** An answer shows each item in a state that it may have had, and lacks none that had to be inside. */
 final class AnswerRules {
     /** Distances are promised to well under this many meters. An item so near the rim may fall either way. */
-    private static final double TOLERANCE = 0.001;
+    static final double TOLERANCE = 0.001;
 
     private final History history;
     private final Verdicts verdicts;
@@ -53,9 +52,10 @@ final class AnswerRules {
         List<Copy> rows = Arrays.stream(read.copies()).mapToObj(history::copy).toList();
         Map<String, Copy> shown = new HashMap<>();
         Scope outer = new Scope(query, query.radius(), TOLERANCE);
-        for (Copy copy : rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            Copy copy = rows.get(i);
             Copy twin = shown.put(copy.item(), copy);
-            if (twin != null && (query.kind() != Kind.PAGED || isStill(read, copy.item()))) {
+            if (twin != null && !mayRepeat(read, rows, i)) {
                 wrong(twin.place().equals(copy.place()) ? EXACT : MOVES, read, "has both " + twin + " and " + copy);
             }
             judgeShown(read, copy, outer);
@@ -84,7 +84,7 @@ final class AnswerRules {
         Scope outer = new Scope(query, query.radius(), TOLERANCE);
         long least = 0;
         long most = 0;
-        for (Life life : history.lives.values()) {
+        for (Life life : history.livesIn(query.layers())) {
             if (outer.concerns(life)) {
                 List<State> possible = life.during(call.start(), call.end());
                 least += inner.holdsAll(possible) ? 1 : 0;
@@ -100,7 +100,7 @@ final class AnswerRules {
     }
 
     /**
-     * A write in doubt may have happened or not, but the export, through the homes, and the ground must say the same.
+     * A write in doubt may have happened or not, but the export and the search must say the same.
      */
     void judgeFinalAgreement() {
         Set<Copy> exported = lastOfKind.get(Kind.EXPORT);
@@ -128,6 +128,7 @@ final class AnswerRules {
         verdicts.count(EXACT, "  in a polygon", searched && query.polygon() != null);
         verdicts.count(EXACT, "  page by page", searched && query.kind() == Kind.PAGED);
         verdicts.count(EXACT, "exports", call.ok() && query.kind() == Kind.EXPORT);
+        verdicts.count(DURABLE, "backups restored and read", call.ok() && query.kind() == Kind.BACKUP);
         verdicts.count(EXACT, "items in answers", read.copies().length);
         verdicts.count(EXACT, "reads that failed", !call.ok());
         verdicts.exercised(
@@ -180,11 +181,15 @@ final class AnswerRules {
                 && copy.expires() == (content.timer() != null);
     }
 
-    /** Over several pages, only an item that did not change must come exactly once. */
-    private boolean isStill(Read read, String item) {
+    /** Only an item that changed may come twice, and then only on two pages. */
+    private boolean mayRepeat(Read read, List<Copy> rows, int row) {
+        String item = rows.get(row).item();
         Life life = history.lives.get(item);
-        return life == null
-                || life.during(read.call().start(), read.call().end()).size() == 1;
+        return read.query().kind() == Kind.PAGED
+                && life != null
+                && life.during(read.call().start(), read.call().end()).size() > 1
+                && rows.subList(row - row % read.query().limit(), row).stream()
+                        .noneMatch(earlier -> earlier.item().equals(item));
     }
 
     private void judgeOrder(Read read, List<Copy> rows) {
@@ -214,9 +219,9 @@ final class AnswerRules {
     private void judgeAbsent(Read read, Map<String, Copy> shown, double radius) {
         Query query = read.query();
         Scope scope = new Scope(query, radius, -TOLERANCE);
-        Collection<Life> lives = query.kind() == Kind.GET
+        Iterable<Life> lives = query.kind() == Kind.GET
                 ? Stream.ofNullable(history.lives.get(query.item())).toList()
-                : history.lives.values();
+                : history.livesIn(query.layers());
         for (Life life : lives) {
             if (!scope.concerns(life)) {
                 continue;
@@ -229,7 +234,7 @@ final class AnswerRules {
             if (!shown.containsKey(life.item)) {
                 List<State> possible =
                         life.during(read.call().start(), read.call().end());
-                if (scope.holdsAll(possible) && (query.kind() != Kind.PAGED || possible.size() == 1)) {
+                if (scope.holdsAll(possible) && !mayLack(query, possible)) {
                     wrong(possible.size() > 1 ? MOVES : EXACT, read, "lacks " + possible.getFirst().write);
                 }
             } else if (saved.size() > 1
@@ -240,6 +245,17 @@ final class AnswerRules {
                 countMove(read, saved);
             }
         }
+    }
+
+    /** Pages may pass over an item that changes, and one that was restored may have expired since. */
+    private static boolean mayLack(Query query, List<State> possible) {
+        return switch (query.kind()) {
+            case PAGED -> possible.size() > 1;
+            case BACKUP ->
+                possible.stream()
+                        .anyMatch(state -> Objects.requireNonNull(state.content).timer() != null);
+            default -> false;
+        };
     }
 
     private void countMove(Read read, List<State> possible) {
@@ -261,10 +277,12 @@ final class AnswerRules {
         return layout.holders(List.of(Cells.at(Objects.requireNonNull(state.place))));
     }
 
-    /** What a get or a final read gets wrong is lost, rather than missed. */
+    /** What a get, a backup or a final read gets wrong is lost, rather than missed. */
     private void wrong(Promise promise, Read read, String how) {
         Call call = read.call();
-        boolean lost = call.role() == Role.FINAL || read.query().kind() == Kind.GET;
+        boolean lost = call.role() == Role.FINAL
+                || read.query().kind() == Kind.GET
+                || read.query().kind() == Kind.BACKUP;
         String text = read.query() + " " + how;
         verdicts.violated(lost ? DURABLE : promise, call.start(), text);
         if (history.rebalanced(call.start(), call.end())) {

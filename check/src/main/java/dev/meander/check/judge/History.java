@@ -1,7 +1,9 @@
 package dev.meander.check.judge;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
@@ -61,6 +63,7 @@ final class History {
 
     private final Map<Integer, Copy> copies = new HashMap<>();
     private final List<Event> events;
+    private final ListMultimap<String, Life> byLayer;
 
     History(List<Event> events) {
         this.events = events;
@@ -77,11 +80,12 @@ final class History {
                     }
                     lives.put(item, life(item, List.copyOf(writes), patched.contains(item), losses));
                 });
+        byLayer = Multimaps.index(lives.values(), life -> life.layer);
         index();
         for (Copy copy : all(Copy.class)) {
             copies.put(copy.number(), copy);
             // Patches pass a value on, so there it does not name one write.
-            if (!copy.value().isEmpty() && !patched.contains(copy.item())) {
+            if (copy.version() != Copy.NO_VERSION && !copy.value().isEmpty() && !patched.contains(copy.item())) {
                 origins(copy).forEach(state -> state.version = copy.version());
             }
         }
@@ -166,6 +170,11 @@ final class History {
         return events.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
+    /** No layers stand for all. */
+    Iterable<Life> livesIn(List<String> layers) {
+        return layers.isEmpty() ? lives.values() : Iterables.concat(Lists.transform(layers, byLayer::get));
+    }
+
     Copy copy(int number) {
         return Objects.requireNonNull(copies.get(number), "the record lacks a copy that an answer names");
     }
@@ -173,6 +182,9 @@ final class History {
     /** The states that this copy may show: those of its version, or else those whose version is not known. */
     List<State> origins(Copy copy) {
         List<State> alike = alike(copy);
+        if (copy.version() == Copy.NO_VERSION) {
+            return alike;
+        }
         long version = alike.stream().anyMatch(state -> state.version == copy.version()) ? copy.version() : 0;
         return alike.stream()
                 .filter(state -> state.version == version || state.setBack)

@@ -23,8 +23,10 @@ public final class Judge {
         new WriteRules(history, verdicts).judge();
         AnswerRules answers = new AnswerRules(history, verdicts);
         RouteRules routes = new RouteRules(history, verdicts);
+        TieRules ties = new TieRules(history, verdicts);
         for (Read read : history.all(Read.class)) {
             answers.judge(read);
+            ties.judge(read);
             routes.judge(read);
         }
         history.all(Count.class).forEach(answers::judge);

@@ -118,22 +118,23 @@ final class Life {
         }
     }
 
-    /** Once sealed: a drop that succeeds ends every state, also those of patches beside it, unless a put was beside it. */
+    /** Once sealed: a drop that succeeds ends every state sent until then, also those of patches beside it, unless a put was beside it. */
     void dropped(Call drop) {
         boolean putBeside = states.stream()
                 .anyMatch(state -> state.write != null
                         && state.content != null
                         && !state.write.change().extras().patch()
+                        && state.sent <= drop.end()
                         && state.acknowledged >= drop.start());
         if (!putBeside) {
             states.stream()
-                    .filter(state -> state.content != null)
+                    .filter(state -> state.content != null && state.sent <= drop.end())
                     .forEach(state -> state.replaced = Math.min(state.replaced, drop.end()));
         }
     }
 
     /**
-     * Once sealed: an item that was being written on lost ground may go back to any state that it had meanwhile, or be gone if it was moving. If it was listed as set back, it may go back further, to what a set-aside folder held. A write that was sent after the loss ends that.
+     * Once sealed: an item that was being written on lost ground may go back to any state that it had meanwhile, or be gone if it was moving. If it was listed as set back, it may come from a set-aside copy that lagged a little more. A write that was sent after the loss ends that.
      */
     void setBack(Loss loss, Predicate<Place> lost) {
         List<State> meanwhile = new ArrayList<>(during(loss.since(), loss.until()));
@@ -149,9 +150,7 @@ final class Life {
                 meanwhile.add(states.getFirst());
             }
             if (loss.setBack().contains(item)) {
-                saved.stream()
-                        .filter(state -> state.content != null && state.replaced < loss.since())
-                        .forEach(meanwhile::add);
+                meanwhile.addAll(during(loss.since() - Loss.SPREAD.toNanos(), loss.since()));
             }
             for (State old : meanwhile) {
                 allow(old.write, old.content, loss.accepted(), above(bySending, loss.until())).setBack = true;

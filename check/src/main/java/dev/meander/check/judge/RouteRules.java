@@ -15,6 +15,7 @@ import dev.meander.check.history.Query;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +43,9 @@ final class RouteRules {
         this.verdicts = verdicts;
         List<Layout> current =
                 history.layouts.values().stream().filter(Layout::current).toList();
+        if (!current.isEmpty()) {
+            unseenMoves.put(current.getFirst().at(), current.getFirst().moves());
+        }
         for (int i = 1; i < current.size(); i++) {
             unseenMoves.put(current.get(i).at(), unseenMoves(current.get(i - 1), current.get(i)));
         }
@@ -114,12 +118,17 @@ final class RouteRules {
         }
     }
 
-    /** From the status before the call to the one after it. */
+    /** From the status before the call to the one after it. A map may also be from before the first status of all. */
     private long unseenMovesAround(Call call) {
         long after = Objects.requireNonNullElse(unseenMoves.ceilingKey(call.end()), call.end());
-        return unseenMoves.subMap(call.start(), true, after, true).values().stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        Map.Entry<Long, Long> first = unseenMoves.firstEntry();
+        long beforeRecord = first != null && first.getKey() < call.start() && first.getKey() > call.start() - STALE_MAP
+                ? first.getValue()
+                : 0;
+        return beforeRecord
+                + unseenMoves.subMap(call.start(), true, after, true).values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
     }
 
     private static boolean unbroken(Collection<Layout> layouts, long from, long to) {

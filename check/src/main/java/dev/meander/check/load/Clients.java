@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -56,6 +58,7 @@ public final class Clients implements AutoCloseable {
     private final List<JavaDoor> hasty = new ArrayList<>();
     private final JavaDoor patient;
     private final @Nullable Door http;
+    private final Set<String> written = ConcurrentHashMap.newKeySet();
     private final AtomicLong values = new AtomicLong();
 
     public Clients(
@@ -75,7 +78,15 @@ public final class Clients implements AutoCloseable {
 
     /** A put with a value that no other has, or without a place a delete. */
     Change change(String item, @Nullable Place place) {
+        written.add(item);
         return Change.of(item, place, "w" + values.incrementAndGet());
+    }
+
+    /** Every item of these layers that may ever have been put. */
+    List<String> written(List<String> layers) {
+        return written.stream()
+                .filter(item -> layers.contains(Query.layerOf(item)))
+                .toList();
     }
 
     Write write(Change change, RandomGenerator random) {
@@ -98,15 +109,35 @@ public final class Clients implements AutoCloseable {
         return read(query, Role.PROBE, Objects.requireNonNull(http));
     }
 
+    /** Records all that a restored cluster holds, as what a backup read from start to end. */
+    public void readRestored(MeanderClient restored, long start, long end) {
+        Query query = Query.everything(Kind.BACKUP, List.of());
+        int[] copies = new JavaDoor(restored, Duration.ZERO)
+                .read(query).rows().stream()
+                        .mapToInt(row -> recorder.number(row.copy().restored()))
+                        .toArray();
+        recorder.add(new Read(query, new Call(Role.LOAD, false, start, end, 0, Event.OK, ""), copies, 0, 0, null));
+    }
+
     void count(Query query, RandomGenerator random) {
-        Door door = query.searches() ? anyDoor(random) : hasty.get(random.nextInt(hasty.size()));
+        count(query, Role.LOAD, query.searches() ? anyDoor(random) : hasty.get(random.nextInt(hasty.size())));
+    }
+
+    Count count(Query query, Role role) {
+        return count(query, role, patient);
+    }
+
+    private Count count(Query query, Role role, Door door) {
         long start = recorder.now();
+        Count count;
         try {
             long items = door.count(query);
-            recorder.add(new Count(query, ended(Role.LOAD, door, start, false, null), items));
+            count = new Count(query, ended(role, door, start, false, null), items);
         } catch (MeanderException e) {
-            recorder.add(new Count(query, ended(Role.LOAD, door, start, false, e), 0));
+            count = new Count(query, ended(role, door, start, false, e), 0);
         }
+        recorder.add(count);
+        return count;
     }
 
     /** Records what the list of layers says of these, as a count of each. */

@@ -15,17 +15,17 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Threads that each repeat one step, with random pauses, until they are closed. */
-final class Crew implements AutoCloseable {
+public final class Crew implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> running = new ArrayList<>();
     private final CountDownLatch stop = new CountDownLatch(1);
     private final SplittableRandom seeds;
 
-    Crew(long seed) {
+    public Crew(long seed) {
         seeds = new SplittableRandom(seed);
     }
 
-    void repeat(double perSecond, Consumer<RandomGenerator> step) {
+    public void repeat(double perSecond, Consumer<RandomGenerator> step) {
         RandomGenerator random = seeds.split();
         running.add(threads.submit(() -> {
             while (!Uninterruptibles.awaitUninterruptibly(

@@ -4,19 +4,21 @@ import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
-/** One new layer after another is filled, listed, and dropped while its items try to get away. */
+/** A layer is filled, listed and dropped, again and again. Its stalls have new ids each time, and try to get away from the drop. Its regulars keep theirs, and are put before, beside and after it. */
 final class Fair {
     private static final int STALLS = 100;
+    private static final int REGULARS = 30;
 
     private final Clients clients;
     private final World world;
     private int round;
+    private int layers;
 
     Fair(Clients clients, World world) {
         this.clients = clients;
@@ -24,21 +26,49 @@ final class Fair {
     }
 
     void hold(RandomGenerator random) {
-        String layer = world.layer("fair" + round++);
+        round++;
+        String layer = layer(layers);
+        look(layer(random.nextInt(layers + 1)), random);
         List<Long> seeds = random.longs(STALLS).boxed().toList();
-        Tasks.atOnce(seeds, seed -> {
-            RandomGenerator own = new SplittableRandom(seed);
-            clients.write(clients.change(layer + "/" + seed, World.inAnyTown(own)), own);
-        });
+        List<Runnable> opening = regulars(layer, REGULARS, random);
+        seeds.forEach(seed -> opening.add(() -> put(layer + "/" + seed, new SplittableRandom(seed))));
+        Tasks.atOnce(opening, Runnable::run);
         look(layer, random);
-        Tasks.atOnce(IntStream.rangeClosed(0, STALLS).boxed().toList(), stall -> {
-            if (stall == STALLS) {
-                var _ = Tasks.eventually(() -> clients.drop(layer, random));
-            } else {
-                flee(layer + "/" + seeds.get(stall), new SplittableRandom(~seeds.get(stall)));
-            }
-        });
+
+        List<Runnable> closing = regulars(layer, REGULARS / 2, random);
+        seeds.forEach(seed -> closing.add(() -> flee(layer + "/" + seed, new SplittableRandom(~seed))));
+        closing.add(() -> drop(layer, random));
+        Tasks.atOnce(closing, Runnable::run);
+        Tasks.atOnce(regulars(layer, REGULARS / 6, random), Runnable::run);
         look(layer, random);
+    }
+
+    private String layer(int number) {
+        return world.layer("fair" + number);
+    }
+
+    private List<Runnable> regulars(String layer, int count, RandomGenerator random) {
+        List<Runnable> puts = new ArrayList<>();
+        for (int number : random.ints(count, 0, REGULARS).toArray()) {
+            RandomGenerator own = new SplittableRandom(random.nextLong());
+            puts.add(() -> {
+                Tasks.sleep(own, 0, 100);
+                put(layer + "/regular" + number, own);
+            });
+        }
+        return puts;
+    }
+
+    private void put(String item, RandomGenerator random) {
+        clients.write(clients.change(item, World.inAnyTown(random)), random);
+    }
+
+    /** A drop that fails may happen at any later time, which would excuse too much, so its layer is not filled again. */
+    private void drop(String layer, RandomGenerator random) {
+        if (!clients.drop(layer, random)) {
+            layers++;
+            var _ = Tasks.eventually(() -> clients.drop(layer, random));
+        }
     }
 
     private void flee(String item, RandomGenerator random) {
@@ -52,6 +82,8 @@ final class Fair {
 
     private void look(String layer, RandomGenerator random) {
         clients.read(Query.everything(Kind.CIRCLE, List.of(layer)), random);
+        clients.read(Query.everything(Kind.EXPORT, List.of(layer)), random);
+        random.ints(5, 0, REGULARS).forEach(number -> clients.read(Query.get(layer + "/regular" + number), random));
         clients.list(List.of(layer, world.layers().get(round % 2)), random);
     }
 }

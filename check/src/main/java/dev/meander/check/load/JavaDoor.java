@@ -125,7 +125,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             case GET ->
                 client.get(Query.layerOf(query.item()), Query.idOf(query.item()))
                         .ifPresent(item -> rows.add(row(item, 0)));
-            case EXPORT -> client.export(query.layers(), page -> page.forEach(item -> rows.add(row(item, 0))));
+            case EXPORT, BACKUP -> client.export(query.layers(), page -> page.forEach(item -> rows.add(row(item, 0))));
         }
         pages.forEach(page -> page.hits().forEach(hit -> rows.add(row(hit.item(), hit.distanceMeters()))));
         return new Rows(

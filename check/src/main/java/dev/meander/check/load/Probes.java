@@ -4,16 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import dev.meander.check.history.Change;
+import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Values;
 import dev.meander.check.load.Clients.Seen;
+import dev.meander.check.load.Door.Row;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Calls with a purpose, beside the load. They have the client's full timeout. */
 public final class Probes {
@@ -78,19 +85,41 @@ public final class Probes {
         clients.write(clients.change(item, null), Role.PROBE);
     }
 
-    /** Exports, searches the whole globe and gets every item. False if a read failed or a write was still landing. */
+    /** Exports and searches the whole globe, which reads the ground, and then asks the homes: it counts each layer, and gets every item that was ever written. False if a read failed or they disagree, as while a write is still landing. */
     public boolean readEverything() {
         Seen exported = clients.read(Query.everything(Kind.EXPORT, world.lasting()), Role.FINAL);
         Seen found = clients.read(Query.everything(Kind.STREAM, world.lasting()), Role.FINAL);
         if (!exported.ok() || !found.ok() || !Arrays.equals(sorted(exported), sorted(found))) {
             return false;
         }
-        List<String> items =
-                exported.rows().stream().map(row -> row.copy().item()).toList();
-        Tasks.atOnce(
-                Lists.partition(items, items.size() / GETTERS + 1),
-                some -> some.forEach(item -> clients.read(Query.get(item), Role.FINAL)));
-        return true;
+        Map<String, Copy> items = new HashMap<>();
+        exported.rows().forEach(row -> items.put(row.copy().item(), row.copy()));
+        List<String> names = clients.written(world.lasting());
+        AtomicBoolean agreed = new AtomicBoolean(world.lasting().stream().allMatch(layer -> countAgrees(layer, items)));
+        Tasks.atOnce(Lists.partition(names, names.size() / GETTERS + 1), some -> {
+            if (!some.stream().allMatch(item -> agreed.get() && getAgrees(item, items))) {
+                agreed.set(false);
+            }
+        });
+        return agreed.get();
+    }
+
+    private boolean countAgrees(String layer, Map<String, Copy> items) {
+        Count count = clients.count(Query.everything(Kind.EXPORT, List.of(layer)), Role.FINAL);
+        return count.call().ok()
+                && count.items()
+                        == items.keySet().stream()
+                                .filter(item -> Query.layerOf(item).equals(layer))
+                                .count();
+    }
+
+    private boolean getAgrees(String item, Map<String, Copy> items) {
+        Seen seen = clients.read(Query.get(item), Role.FINAL);
+        return seen.ok()
+                && seen.rows().stream()
+                        .map(Row::copy)
+                        .toList()
+                        .equals(Stream.ofNullable(items.get(item)).toList());
     }
 
     private static int[] sorted(Seen seen) {

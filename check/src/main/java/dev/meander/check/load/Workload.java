@@ -82,16 +82,16 @@ public final class Workload implements Load {
         clients.write(random.nextInt(8) == 0 ? change.emptied() : change, random);
     }
 
-    private static Change tagged(Change put, RandomGenerator random) {
+    static Change tagged(Change put, RandomGenerator random) {
         return random.nextBoolean() ? put : put.with(Extras.put(Tags.fields(random)));
     }
 
-    private static Query sometimesFiltered(Query search, RandomGenerator random) {
+    static Query sometimesFiltered(Query search, RandomGenerator random) {
         return random.nextInt(4) == 0 ? search.filtered(Tags.conditions(random)) : search;
     }
 
     /** One search in eight is cut down to a polygon, and one nearest search in eight goes on page by page. */
-    private static Query varied(Query search, RandomGenerator random) {
+    static Query varied(Query search, RandomGenerator random) {
         Query query = sometimesFiltered(sometimesBare(search, random), random);
         if (query.radius() > 1 && query.radius() < Query.EVERYWHERE / 4 && random.nextInt(8) == 0) {
             query = query.within(Polygon.random(query.centre(), query.radius(), random));

@@ -40,7 +40,14 @@ public record World(String run, boolean alone) {
 
     /** All that keep items to the end. */
     List<String> lasting() {
-        return alone ? Stream.concat(layers().stream(), Stream.of(Twins.LAYER)).toList() : layers();
+        return alone
+                ? Stream.concat(layers().stream(), Stream.of(Twins.LAYER, archive()))
+                        .toList()
+                : layers();
+    }
+
+    String archive() {
+        return layer("archive");
     }
 
     private String layer(int number) {

@@ -139,12 +139,12 @@ class DoctoredFieldsTest {
 
     @Test
     void overSeveralPagesOnlyWhatChangesMayComeTwiceOrNever() {
-        Query pages = CIRCLE.inPagesOf(5);
+        Query pages = CIRCLE.inPagesOf(1);
         Copy moved = story.write("a", NEAR, ok(4, 5), 2);
-        story.read(pages, ok(3, 6), first, moved);
+        story.readPages(pages, ok(3, 6), first, moved);
         story.read(pages, ok(3, 6));
         assertThat(story.broken()).isEmpty();
-        story.read(pages, ok(7, 8), moved, moved);
+        story.readPages(pages, ok(7, 8), moved, moved);
         story.read(pages, ok(7, 8));
         assertThat(Judge.judge(story.events).of(EXACT).violations()).isEqualTo(2);
     }
@@ -156,6 +156,50 @@ class DoctoredFieldsTest {
         story.events.add(new Read(
                 CIRCLE.inPagesOf(page), ok(3, 4), new int[] {story.number(second), story.number(first)}, 2, 0, null));
         assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of(EXACT));
+    }
+
+    @Test
+    void onePageHasNothingTwice() {
+        story.readPages(CIRCLE.inPagesOf(5), ok(3, 6), first, story.write("a", NEAR, ok(4, 5), 2));
+        assertThat(story.broken()).containsExactly(MOVES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aLimitAlwaysChoosesTheSameOfATie(boolean same, boolean paged) {
+        Copy second = story.write("b", HERE, ok(1, 2), 1);
+        Query nearest = Query.nearest(HERE, 1000, 1, List.of());
+        story.read(nearest, ok(3, 4), second);
+        List<Copy> order = same ? List.of(second, first) : List.of(first, second);
+        if (paged) {
+            story.readPages(nearest.inPagesOf(1), ok(5, 6), order.getFirst(), order.getLast());
+        } else {
+            story.read(nearest, ok(5, 6), order.getFirst());
+        }
+        assertThat(story.broken()).isEqualTo(same ? List.of() : List.of(EXACT));
+    }
+
+    @Test
+    void aBackupHasEachItemOnceInAStateOfItsTime() {
+        Query backup = Query.everything(Kind.BACKUP, List.of());
+        Copy moved = story.write("a", NEAR, ok(4, 5), 2).restored();
+        story.read(backup, ok(3, 6), first.restored());
+        story.read(backup, ok(3, 6), moved);
+        assertThat(story.broken()).isEmpty();
+        story.read(backup, ok(3, 6));
+        story.read(backup, ok(3, 6), first.restored(), moved);
+        story.read(backup, ok(6, 7), first.restored());
+        assertThat(Judge.judge(story.events).of(DURABLE).violations()).isEqualTo(3);
+    }
+
+    @Test
+    void aLaterPutDoesNotExcuseAnEscapeFromADrop() {
+        story.events.add(new Drop("bikes", ok(3, 6)));
+        write(NEAR, MOVE, ok(4, 7), 2);
+        story.read(CIRCLE, ok(12, 13), story.write("a", HERE, ok(10, 11), 3));
+        assertThat(story.broken()).isEmpty();
+        story.read(CIRCLE, ok(8, 9), bike(NEAR, 2, FREE, false));
+        assertThat(story.broken()).containsExactly(MOVES);
     }
 
     @Test

@@ -60,9 +60,10 @@ class DoctoredLossesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"bikes/a, true", "bikes/b, false"})
-    void onlyAListedItemGoesBackToBeforeTheRisk(String listed, boolean allowed) {
-        story.write("a", NEAR, ok(5, 6), 2);
+    @CsvSource({"bikes/a, 8, true", "bikes/b, 8, false", "bikes/a, 6, false"})
+    void onlyAListedItemGoesBackToBeforeTheRiskAndOnlyAsFarAsACopyLags(
+            String listed, double replaced, boolean allowed) {
+        story.write("a", NEAR, ok(5, replaced), 2);
         story.write("a", HERE, ok(15, 16), 3);
         lose(11, listed);
         story.read(GET, ok(31, 32), first);

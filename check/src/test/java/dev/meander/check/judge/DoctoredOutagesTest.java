@@ -111,6 +111,16 @@ class DoctoredOutagesTest {
         assertThat(story.broken()).isEqualTo(excused ? List.of() : List.of(LOCAL));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 5, true", "0, 5, false", "1, 11, false"})
+    void aMoveBeforeTheFirstStatusExcusesAStrangerWhileAMapMayBeThatOld(long moves, double searched, boolean excused) {
+        for (int second = 0; second < 30; second++) {
+            story.events.add(new Layout(nanos(second), true, layout(0, 0).ranges(), 0, 0, moves));
+        }
+        story.read(at(HERE), ok(searched, searched + 1), new Route(List.of("n4"), List.of(Cells.at(HERE)), 0));
+        assertThat(story.broken()).isEqualTo(excused ? List.of() : List.of(LOCAL));
+    }
+
     @Test
     void aMoveThatTheStatusesShowExcusesNoStranger() {
         List<Range> moved = new ArrayList<>(layout(0, 0).ranges());

@@ -100,6 +100,12 @@ final class Story {
                 query, call, Arrays.stream(shown).mapToInt(this::number).toArray(), 1, 0, route));
     }
 
+    /** With as many pages as the rows fill. */
+    void readPages(Query query, Call call, Copy... shown) {
+        int[] copies = Arrays.stream(shown).mapToInt(this::number).toArray();
+        events.add(new Read(query, call, copies, shown.length / query.limit() + 1, 0, null));
+    }
+
     int number(Copy copy) {
         for (Event event : events) {
             if (event instanceof Copy known && known.equals(copy.numbered(known.number()))) {
