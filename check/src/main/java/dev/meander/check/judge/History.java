@@ -14,11 +14,13 @@ import dev.meander.check.history.Event.Drop;
 import dev.meander.check.history.Event.Layout;
 import dev.meander.check.history.Event.Loss;
 import dev.meander.check.history.Event.Range;
+import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Write;
 import dev.meander.check.history.Place;
 import dev.meander.check.judge.Life.State;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -82,11 +84,19 @@ final class History {
                 });
         byLayer = Multimaps.index(lives.values(), life -> life.layer);
         index();
+        Map<Integer, Long> firstShown = new HashMap<>();
+        for (Read read : losses.isEmpty() ? List.<Read>of() : all(Read.class)) {
+            Arrays.stream(read.copies())
+                    .forEach(number -> firstShown.merge(number, read.call().end(), Math::min));
+        }
         for (Copy copy : all(Copy.class)) {
             copies.put(copy.number(), copy);
             // Patches pass a value on, so there it does not name one write.
             if (copy.version() != Copy.NO_VERSION && !copy.value().isEmpty() && !patched.contains(copy.item())) {
-                origins(copy).forEach(state -> state.version = copy.version());
+                for (State state : origins(copy)) {
+                    state.version = copy.version();
+                    state.told = Math.min(state.told, firstShown.getOrDefault(copy.number(), Life.NEVER));
+                }
             }
         }
         for (Life life : lives.values()) {

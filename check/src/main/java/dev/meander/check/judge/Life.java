@@ -43,6 +43,9 @@ final class Life {
         /** 0 if no reply and no answer has told it. */
         long version;
 
+        /** For a write in doubt: the end of the first read that showed it with that version. */
+        long told = NEVER;
+
         long replaced = NEVER;
 
         /** Whether it stands for the return of an earlier state, after a loss. It may have a new version then. */
@@ -154,6 +157,10 @@ final class Life {
             }
             for (State old : meanwhile) {
                 allow(old.write, old.content, loss.accepted(), above(bySending, loss.until())).setBack = true;
+                if (old.acknowledged == NEVER && old.version != 0 && old.told > loss.accepted()) {
+                    // A write in doubt that is lost may happen anew, so this need not be its first version.
+                    var _ = allow(old.write, old.content, old.sent, loss.accepted());
+                }
             }
         }
     }

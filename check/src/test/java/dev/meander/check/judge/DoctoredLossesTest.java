@@ -10,6 +10,7 @@ import static dev.meander.check.judge.Story.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.check.history.Change.Condition;
+import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Loss;
 import dev.meander.check.history.Query;
@@ -79,6 +80,16 @@ class DoctoredLossesTest {
         assertThat(story.broken()).isEmpty();
         story.read(GET, ok(35, 36), first);
         assertThat(story.broken()).containsExactly(DURABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"31, true", "18, false"})
+    void aWriteInDoubtGetsASecondVersionOnlyByTheLoss(double seenAgain, boolean allowed) {
+        Copy again = story.write("a", NEAR, Story.ended(15, 16, Event.UNKNOWN), 7);
+        story.read(GET.withoutValues(), ok(16, 17), Story.copy(again.item(), NEAR, "", 2));
+        lose(11);
+        story.read(GET, ok(seenAgain, seenAgain + 1), again);
+        assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of(DURABLE));
     }
 
     private void lose(long range, String... setBack) {
