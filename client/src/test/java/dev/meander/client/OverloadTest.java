@@ -77,6 +77,40 @@ class OverloadTest {
     }
 
     @Test
+    void newReadsPassABacklogWhichIsServedInTheTimeThatTheyLeave() {
+        AsyncClient client = forOtherThreads(options -> options);
+        cluster.sendNanos = MS / 5;
+        List<CompletableFuture<Answer>> backlog =
+                IntStream.range(0, 5000).mapToObj(i -> client.search(HERE)).toList();
+        cluster.loop.runFor(100 * MS);
+
+        List<Ending> endings = offer(1000, 2, i -> client.search(HERE));
+
+        assertThat(endings).allMatch(ending -> ending.error.isEmpty() && ending.tookNanos < 50 * MS);
+        assertThat(backlog).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+
+    @Test
+    void readsBeyondAWindowWaitInTheClient() {
+        AsyncClient client = cluster.client(options -> options.withHedging(false));
+        cluster.loop.await(client.search(HERE));
+        List.of(1, 2, 3).forEach(id -> cluster.server(id).replyDelayNanos = 20 * MS);
+        int before = cluster.received(QUERY).size();
+
+        List<CompletableFuture<Answer>> calls =
+                IntStream.range(0, 5000).mapToObj(i -> client.search(HERE)).toList();
+        int most = 0;
+        while (!calls.stream().allMatch(CompletableFuture::isDone)) {
+            cluster.loop.runFor(MS / 4);
+            int done = (int) calls.stream().filter(CompletableFuture::isDone).count();
+            most = Math.max(most, cluster.received(QUERY).size() - before - done);
+        }
+
+        assertThat(most).isBetween(1000, 1050);
+        assertThat(calls).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+
+    @Test
     void theTimeoutCountsFromTheCallAndCoversEveryStep() {
         AsyncClient client = forOtherThreads(options -> options.withTimeout(Duration.ofMillis(300)));
         cluster.store.put("a", "x", 10, 10);

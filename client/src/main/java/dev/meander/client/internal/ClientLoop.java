@@ -21,11 +21,6 @@ import java.util.function.LongConsumer;
 
 /** One thread of a client, with a map and connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
-    /** Each is some hundreds of microseconds of work, over which a pass's system calls are spread thin. */
-    private static final int READS_PER_PASS = 128;
-
-    private static final int WRITES_PER_PASS = 1024;
-
     /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
     private static final double BEHIND_NANOS = 500_000;
 
@@ -54,9 +49,8 @@ public final class ClientLoop {
         this.cluster = new Cluster(loop, network, options.servers());
         this.writer = new Writer(cluster, options, usage);
         this.reads = new Scope.Group(usage);
-        this.readIntake = new Intake(loop, options, usage.waitingReads, "reads", options.maxReads(), READS_PER_PASS);
-        this.writeIntake =
-                new Intake(loop, options, usage.waitingWrites, "writes", options.maxWrites(), WRITES_PER_PASS);
+        this.readIntake = new Intake(loop, options, usage, Intake.Kind.READS, cluster.peers::hasRoomForReads);
+        this.writeIntake = new Intake(loop, options, usage, Intake.Kind.WRITES, () -> true);
     }
 
     void start() {
@@ -151,7 +145,7 @@ public final class ClientLoop {
     private void run(Intake intake, int size, long bytes, Consumer<MeanderException> onFailure, LongConsumer start) {
         if (closed) {
             onFailure.accept(Errors.closed());
-        } else if (options.threads() == 1 && onLoop.getAsBoolean() && intake.isEmpty()) {
+        } else if (options.threads() == 1 && onLoop.getAsBoolean() && intake.isClear()) {
             start.accept(loop.nanos() + options.timeout().toNanos());
         } else {
             intake.offer(size, bytes, start, onFailure);

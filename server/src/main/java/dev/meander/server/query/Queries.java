@@ -61,7 +61,7 @@ public final class Queries {
             }
 
             @Override
-            public void fetch(List<HeldRanges.Wanted> wanted, ReadQueue.Read read) {
+            public void fetch(List<HeldRanges.Wanted> wanted, Read read) {
                 services.loop().execute(() -> {
                     if (!read(wanted, () -> thread.execute(() -> queue.resume(read)))) {
                         thread.execute(() -> queue.turnAway(read));

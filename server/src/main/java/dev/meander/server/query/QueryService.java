@@ -70,7 +70,7 @@ public final class QueryService {
         void renew(List<Replica> ranges, Arrival arrival);
 
         /** Has the keys read from the disk, and the read resumed. */
-        void fetch(List<HeldRanges.Wanted> wanted, ReadQueue.Read read);
+        void fetch(List<HeldRanges.Wanted> wanted, Read read);
     }
 
     private final Services services;
@@ -124,7 +124,7 @@ public final class QueryService {
             // The area remembers it. Made under the locks, it could keep the loop waiting.
             var _ = area.covering();
         }
-        ReadQueue.Read read = new Holding(
+        Read read = new Holding(
                 reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
@@ -159,12 +159,12 @@ public final class QueryService {
         }
     }
 
-    /** As {@link ReadQueue.Read}, with the ranges that it holds. */
+    /** As {@link Read}, with the ranges that it holds. */
     private interface GroundRead {
         Message.@Nullable Builder run(HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait);
     }
 
-    private final class Holding implements ReadQueue.Read {
+    private final class Holding implements Read {
         private final Arrival arrival;
         private final GroundRead read;
         private int rounds;

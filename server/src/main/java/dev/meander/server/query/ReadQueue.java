@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,26 +47,13 @@ public final class ReadQueue {
     private static final long BURST_NANOS = 500_000_000;
 
     /** The longest wait in a lane that holds more than a burst. */
-    private static final long TARGET_NANOS = 100_000_000;
+    private static final long TARGET_NANOS = 25_000_000;
 
-    /** The longest wait for rows, a lease, or room on a link. */
-    private static final long MAX_PARKED_NANOS = 1_000_000_000;
+    /** No large answer is begun while a page has waited this long. */
+    private static final long LATE_PAGE_NANOS = 50_000_000;
 
+    private static final long EXPIRY_NANOS = 100_000_000;
     private static final int MAX_WAITING = 20_000;
-
-    /** One read. */
-    public interface Read {
-        /** Returns null, but only if {@code mayWait}, to be run again later: at {@link #unpark}, if not before. */
-        Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait);
-
-        /** After a run that returned null: true if it is to run again at {@link #resume} instead. */
-        default boolean awaitsDisk() {
-            return false;
-        }
-    }
-
-    /** {@code queuedNanos} is later than {@code arrivedNanos} for a read that has been parked. */
-    private record Waiting(Read read, Caller caller, long laneKey, long arrivedNanos, long queuedNanos) {}
 
     /** First come, first served. It exists only while reads wait in it. */
     private record Lane(long key, long beganNanos, ArrayDeque<Waiting> reads) {}
@@ -88,13 +74,23 @@ public final class ReadQueue {
     /** Those that wait for the disk. */
     private final Map<Read, Waiting> reading = new LinkedHashMap<>();
 
+    private final FullLinks fullLinks = new FullLinks();
+    /** When those reads last had no need of this thread: none was waiting, or all their links were full. */
+    private long linksFullNanos;
+
+    private boolean linksHaveRoom;
+    private boolean watchingLinks;
+
     private final Rate busyNanos;
     private int queued;
 
     /** While this exceeds a slice, pages run even though small reads keep coming. */
     private long pageCreditNanos;
 
-    /** When a read was last refused to shed load. */
+    /** When a read was last refused for its wait. Refusals empty lanes, which must not pass for the end of an overload. */
+    private long lateNanos = Long.MIN_VALUE / 2;
+
+    /** When a read was last refused for a full network. */
     private long shedNanos = Long.MIN_VALUE / 2;
 
     private boolean scheduled;
@@ -113,7 +109,7 @@ public final class ReadQueue {
 
     /** For a small read, or the first of a large answer, that starts in this range. */
     public void submit(long range, Read read, Caller caller) {
-        if (queued + parked.size() + reading.size() >= MAX_WAITING) {
+        if (queued + parked.size() + reading.size() + fullLinks.size() >= MAX_WAITING) {
             caller.accept(refusal("more than " + MAX_WAITING + " reads are waiting"));
             return;
         }
@@ -134,12 +130,14 @@ public final class ReadQueue {
 
     /** Answers the read at once, with nothing, if it is still waiting. */
     void cancel(Link link, long call) {
-        if (cancelAmong(parked, link, call) || cancelAmong(reading.values(), link, call)) {
+        if (Waiting.cancelAmong(parked, link, call)
+                || Waiting.cancelAmong(reading.values(), link, call)
+                || fullLinks.cancel(link, call)) {
             return;
         }
         for (Iterator<Lane> each = lanes.values().iterator(); each.hasNext(); ) {
             Lane lane = each.next();
-            if (cancelAmong(lane.reads, link, call)) {
+            if (Waiting.cancelAmong(lane.reads, link, call)) {
                 queued--;
                 if (lane.reads.isEmpty()) {
                     each.remove();
@@ -150,23 +148,11 @@ public final class ReadQueue {
         }
     }
 
-    private static boolean cancelAmong(Iterable<Waiting> reads, Link link, long call) {
-        for (Iterator<Waiting> each = reads.iterator(); each.hasNext(); ) {
-            Caller caller = each.next().caller;
-            if (caller.is(link, call)) {
-                each.remove();
-                caller.accept(Wire.failed(Failure.Code.CANCELLED, ""));
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** One large answer costs as much as thousands of small ones, so none is begun while reads are behind. */
+    /** One large answer costs as much as thousands of small ones, so none is begun while others are behind, or the network is full. */
     boolean hasRoomForLargeAnswer(long nowNanos) {
         Lane pages = lanes.get(PAGES);
         return nowNanos - shedNanos > BURST_NANOS
-                && (pages == null || nowNanos - pages.reads.element().queuedNanos < TARGET_NANOS / 2);
+                && (pages == null || nowNanos - pages.reads.element().queuedNanos() < LATE_PAGE_NANOS);
     }
 
     Message.Builder refusal(String rule) {
@@ -183,7 +169,7 @@ public final class ReadQueue {
     void unpark() {
         long now = loop.nanos();
         while (!parked.isEmpty()) {
-            requeue(parked.remove(), now);
+            enqueue(parked.remove().queuedAt(now));
         }
         runSoon();
     }
@@ -192,7 +178,7 @@ public final class ReadQueue {
     void resume(Read read) {
         Waiting waiting = reading.remove(read);
         if (waiting != null) {
-            requeue(waiting, loop.nanos());
+            enqueue(waiting.queuedAt(loop.nanos()));
             runSoon();
         }
     }
@@ -201,18 +187,18 @@ public final class ReadQueue {
     void turnAway(Read read) {
         Waiting waiting = reading.remove(read);
         if (waiting != null) {
-            waiting.caller.accept(refusal("its disk is behind with those that read cold ground"));
+            waiting.caller().accept(refusal("its disk is behind with those that read cold ground"));
         }
     }
 
     private void expireSoon() {
         if (!expiryScheduled && !reading.isEmpty()) {
             expiryScheduled = true;
-            loop.schedule(TARGET_NANOS, () -> {
+            loop.schedule(EXPIRY_NANOS, () -> {
                 expiryScheduled = false;
                 long now = loop.nanos();
                 reading.values().stream()
-                        .filter(read -> now - read.arrivedNanos >= MAX_PARKED_NANOS)
+                        .filter(read -> !read.mayWait(now))
                         .map(Waiting::read)
                         .toList()
                         .forEach(this::resume);
@@ -221,14 +207,10 @@ public final class ReadQueue {
         }
     }
 
-    private void requeue(Waiting read, long nowNanos) {
-        enqueue(new Waiting(read.read, read.caller, read.laneKey, read.arrivedNanos, nowNanos));
-    }
-
     private void enqueue(Waiting read) {
-        Lane lane = lanes.get(read.laneKey);
+        Lane lane = lanes.get(read.laneKey());
         if (lane == null) {
-            lane = new Lane(read.laneKey, read.queuedNanos, new ArrayDeque<>(2));
+            lane = new Lane(read.laneKey(), read.queuedNanos(), new ArrayDeque<>(2));
             lanes.put(lane.key, lane);
             if (lane.key != PAGES) {
                 turns.add(lane);
@@ -250,7 +232,7 @@ public final class ReadQueue {
     }
 
     private void runSoon() {
-        if (!scheduled && queued > 0) {
+        if (!scheduled && (queued > 0 || (linksHaveRoom && fullLinks.size() > 0))) {
             scheduled = true;
             scheduledNanos = loop.nanos();
             loop.execute(this::runSlice);
@@ -262,6 +244,12 @@ public final class ReadQueue {
         long now = start;
         long slice = Math.clamp(SLICE_PER_WAIT * (start - scheduledNanos), SLICE_NANOS, MAX_SLICE_NANOS);
         boolean hadSmallReads = !turns.isEmpty();
+        if (fullLinks.size() > 0) {
+            now = runHeldBack(now, start + slice / 2);
+        }
+        if (!linksHaveRoom || fullLinks.size() == 0) {
+            linksFullNanos = now;
+        }
         while (!turns.isEmpty() && now - start < slice) {
             Lane lane = turns.remove();
             if (lane.reads.size() > 1) {
@@ -290,6 +278,7 @@ public final class ReadQueue {
             loop.schedule(0, this::runSlice);
         }
         runSoon();
+        watchFullLinks();
     }
 
     /** Returns the time at its end. */
@@ -299,39 +288,66 @@ public final class ReadQueue {
         if (lane.reads.isEmpty()) {
             lanes.remove(lane.key);
         }
-        long waited = nowNanos - next.arrivedNanos;
-        boolean standing = nowNanos - lane.beganNanos > BURST_NANOS && lane.key != PAGES;
-        if (standing && nowNanos - next.queuedNanos > TARGET_NANOS) {
-            shedNanos = nowNanos;
-            next.caller.accept(refusal("this one waited over " + TARGET_NANOS / 1_000_000 + " ms behind others"));
-        } else if (next.caller.link().writable()) {
-            run(next, nowNanos, waited);
-        } else if (waited < MAX_PARKED_NANOS) {
-            // Answers are not made faster than their client reads them, so a slow one costs only its requests.
-            park(next, SLICE_NANOS + waited / 8);
-        } else {
-            next.caller.accept(refusal("this client has not read its earlier answers"));
+        if (!fullLinks.holdsBack(next)) {
+            runUnlessLate(next, nowNanos - lane.beganNanos, nowNanos);
         }
         return loop.nanos();
+    }
+
+    /** Returns the time at its end. */
+    private long runHeldBack(long startNanos, long endNanos) {
+        long now = startNanos;
+        for (Waiting next; now < endNanos && (next = fullLinks.poll(now)) != null; now = loop.nanos()) {
+            if (next.caller().link().writable()) {
+                runUnlessLate(next, now - linksFullNanos, now);
+            } else {
+                next.caller().accept(refusal("this client has not read its earlier answers"));
+            }
+        }
+        linksHaveRoom = now >= endNanos;
+        return now;
+    }
+
+    /** A link has room again while it still holds half a megabyte, so looking once a slice keeps it busy. */
+    private void watchFullLinks() {
+        if (!watchingLinks && fullLinks.size() > 0) {
+            watchingLinks = true;
+            loop.schedule(SLICE_NANOS, () -> {
+                watchingLinks = false;
+                linksHaveRoom = true;
+                runSoon();
+            });
+        }
+    }
+
+    /** {@code backlogNanos}: for how long the read's queue has not been empty. */
+    private void runUnlessLate(Waiting next, long backlogNanos, long nowNanos) {
+        boolean overloaded = backlogNanos > BURST_NANOS || nowNanos - lateNanos < BURST_NANOS;
+        if (overloaded && next.laneKey() != PAGES && nowNanos - next.queuedNanos() > TARGET_NANOS) {
+            lateNanos = nowNanos;
+            next.caller().accept(refusal("this one waited over " + TARGET_NANOS / 1_000_000 + " ms behind others"));
+        } else {
+            run(next, nowNanos, nowNanos - next.arrivedNanos());
+        }
     }
 
     private void run(Waiting next, long nowNanos, long waitedNanos) {
         Message.Builder reply;
         try {
-            reply = next.read.run(nowNanos, waitedNanos, waitedNanos < MAX_PARKED_NANOS);
+            reply = next.read().run(nowNanos, waitedNanos, next.mayWait(nowNanos));
         } catch (RuntimeException | StackOverflowError e) {
             reply = failure(e);
         }
         if (reply == null) {
             counters.count(QUERIES_WAITED);
-            if (next.read.awaitsDisk()) {
-                reading.put(next.read, next);
+            if (next.read().awaitsDisk()) {
+                reading.put(next.read(), next);
                 expireSoon();
             } else {
                 park(next, SLICE_NANOS + waitedNanos / 4);
             }
         } else {
-            next.caller.accept(reply);
+            next.caller().accept(reply);
         }
     }
 

@@ -57,18 +57,61 @@ class ReadQueueTest {
         assertThat(host.refusals).as("of a burst of 490 ms").isZero();
         assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
 
-        submit(800);
+        submit(200);
         for (long end = host.now + 600_000_000; host.now < end; ) {
             int before = events.size();
             host.deferred.remove().run();
             submit(events.size() - before);
         }
-        assertThat(host.refusals).as("while 80 ms stand").isZero();
+        assertThat(host.refusals).as("while 20 ms stand").isZero();
 
-        submit(700);
+        submit(550);
         host.pass();
-        assertThat(host.refusals).as("once 150 ms stand").isBetween(490, 510);
+        assertThat(host.refusals).as("once 75 ms stand").isBetween(490, 510);
+
+        submit(750);
+        host.pass();
+        assertThat(host.refusals)
+                .as("and again in a lane that refusals emptied")
+                .isBetween(980, 1020);
+        assertThat(queue.hasRoomForLargeAnswer(host.now))
+                .as("large answers keep their share")
+                .isTrue();
+
+        queue.submitPage(read("page", 250), caller);
+        host.now += 60_000_000;
         assertThat(queue.hasRoomForLargeAnswer(host.now)).isFalse();
+    }
+
+    @Test
+    void readsThatWaitedLongForRoomOnTheirLinkGoOnAtOnceAndInOrder() {
+        host.writable = false;
+        queue.submit(1, read("first", 20), caller);
+        for (int i = 0; i < 900; i++) {
+            host.now += 1_000_000;
+            host.pass();
+        }
+        assertThat(host.lastDelayNanos).isLessThanOrEqualTo(500_000);
+        queue.submit(2, read("second", 20), caller);
+        host.pass();
+        assertThat(events).isEmpty();
+
+        host.writable = true;
+        queue.submit(3, read("third", 20), caller);
+        host.pass();
+        assertThat(events).containsExactly("first", "second", "third");
+        assertThat(host.refusals).isZero();
+    }
+
+    @Test
+    void aReadIsRefusedWhenItsLinkStaysFull() {
+        host.writable = false;
+        submit(3);
+        host.pass();
+        host.now += 1_000_000_000;
+        host.pass();
+        assertThat(events).isEmpty();
+        assertThat(host.refusals).isEqualTo(3);
     }
 
     private void submit(int reads) {
@@ -123,7 +166,7 @@ class ReadQueueTest {
         assertThat(events).containsExactly("small");
     }
 
-    private ReadQueue.Read read(String name, long micros) {
+    private Read read(String name, long micros) {
         return (_, _, _) -> {
             events.add(name);
             host.now += 1000 * micros;
@@ -136,6 +179,8 @@ class ReadQueueTest {
         private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
         long now;
         int refusals;
+        long lastDelayNanos;
+        boolean writable = true;
 
         /** As in the real loop, replies are written at the end, and only a timer is sure to wait for that. */
         void pass() {
@@ -168,6 +213,7 @@ class ReadQueueTest {
 
         @Override
         public void schedule(long delayNanos, Runnable task) {
+            lastDelayNanos = delayNanos;
             timers.add(task);
         }
 
@@ -178,7 +224,7 @@ class ReadQueueTest {
 
         @Override
         public boolean writable() {
-            return true;
+            return writable;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.call;
 
+import com.google.common.base.Ascii;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
@@ -9,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +18,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls on their way from other threads to the loop. The loop starts only a few in each pass, and reads its replies in
  * between, so what it cannot finish waits here, where it costs nothing. The excess is refused on the caller's thread.
+ *
+ * <p>Reads that have waited long go behind those that have not. A call that waits through a collection may be moved to
+ * the old generation, and its future then keeps the whole answer alive long after the caller has dropped it. If every
+ * call waited its turn in a backlog, copying those answers would take the time that is needed to clear it.
  */
 public final class Intake {
     /** A caller that has overrun the bound will not be helped by a long queue, so for a while it gets a short one. */
     private static final long SHORT_WAIT_NANOS = 20_000_000;
 
+    private static final long OVERDUE_NANOS = 50_000_000;
     private static final long SHEDDING_NANOS = 1_000_000_000;
+
+    /** Far less than the servers need for the calls that they already have. */
+    private static final long RETRY_NANOS = 500_000;
 
     /**
      * Until about this many calls have run, the JVM is still compiling, and a thread does a fraction of what it will. A
@@ -37,6 +47,19 @@ public final class Intake {
      */
     private record Call(long calledNanos, int size, long bytes, LongConsumer start, Consumer<MeanderException> fail) {}
 
+    /** Each pass is some hundreds of microseconds of work, over which its system calls are spread thin. */
+    public enum Kind {
+        READS(16),
+        /** These keep their order. */
+        WRITES(1024);
+
+        private final int sizePerPass;
+
+        Kind(int sizePerPass) {
+            this.sizePerPass = sizePerPass;
+        }
+    }
+
     /** The calls of one kind that wait for any of a client's threads. */
     static final class Waiting {
         private final AtomicLong size = new AtomicLong();
@@ -49,21 +72,25 @@ public final class Intake {
     private final Waiting all;
     private final long timeoutNanos;
     private final int maxSize;
-    private final int sizePerPass;
+    private final Kind kind;
+    private final BooleanSupplier hasRoom;
     private final String refusal;
     private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+    private final Queue<Call> overdue = new ConcurrentLinkedQueue<>();
     private final AtomicLong size = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
     private volatile long sheddingUntilNanos;
     private volatile boolean closed;
 
-    public Intake(Loop loop, ClientOptions options, Waiting all, String kind, int maxSize, int sizePerPass) {
+    /** No call starts while {@code hasRoom} is false. */
+    public Intake(Loop loop, ClientOptions options, Usage usage, Kind kind, BooleanSupplier hasRoom) {
+        this.hasRoom = hasRoom;
         this.loop = loop;
-        this.all = all;
+        this.all = kind == Kind.READS ? usage.waitingReads : usage.waitingWrites;
         this.timeoutNanos = options.timeout().toNanos();
-        this.maxSize = maxSize;
-        this.sizePerPass = sizePerPass;
-        this.refusal = "this client is given more " + kind + " than its threads can start";
+        this.maxSize = kind == Kind.READS ? options.maxReads() : options.maxWrites();
+        this.kind = kind;
+        this.refusal = "this client is given more " + Ascii.toLowerCase(kind.name()) + " than its threads can start";
     }
 
     /** From any thread. One of the two is called, once. */
@@ -94,11 +121,16 @@ public final class Intake {
         return size.get();
     }
 
-    public boolean isEmpty() {
-        return calls.isEmpty();
+    /** Whether a call may start without coming through here. On the loop. */
+    public boolean isClear() {
+        return isEmpty() && hasRoom.getAsBoolean();
     }
 
-    /** For how long the oldest call has waited. From any thread. */
+    private boolean isEmpty() {
+        return calls.isEmpty() && overdue.isEmpty();
+    }
+
+    /** For how long the next call has waited, unless it is overdue. From any thread. */
     public long waitedNanos() {
         Call oldest = calls.peek();
         return oldest == null ? 0 : loop.nanos() - oldest.calledNanos;
@@ -139,12 +171,17 @@ public final class Intake {
     }
 
     private void startSome() {
+        if (!closed && !isEmpty() && !hasRoom.getAsBoolean()) {
+            loop.schedule(RETRY_NANOS, this::startSome);
+            setOverdueAside(loop.nanos());
+            return;
+        }
         try {
             long now = loop.nanos();
+            setOverdueAside(now);
             Call call;
-            for (int room = sizePerPass; room > 0 && !closed && (call = take()) != null; ) {
-                // With little of its time left, a call would take the servers' work and then fail.
-                if (now - call.calledNanos > timeoutNanos / 2) {
+            for (int room = kind.sizePerPass; room > 0 && !closed && (call = take()) != null; ) {
+                if (isHopeless(call, now)) {
                     refuse(call.fail, now);
                 } else {
                     room -= call.size;
@@ -156,14 +193,39 @@ public final class Intake {
             }
         } finally {
             scheduled.set(false);
-            if (!calls.isEmpty()) {
+            if (!isEmpty()) {
                 startSoon();
             }
         }
     }
 
+    private void setOverdueAside(long now) {
+        // In an overload their turn would never come, and callers are refused before any more fall behind.
+        boolean shedding = now < sheddingUntilNanos;
+        if (kind == Kind.READS && !shedding) {
+            for (Call call; waitedNanos() > OVERDUE_NANOS && (call = calls.poll()) != null; ) {
+                overdue.add(call);
+            }
+        }
+        for (Call call; (call = overdue.peek()) != null && (shedding || isHopeless(call, now)); ) {
+            if ((call = take(overdue)) != null) {
+                refuse(call.fail, now);
+            }
+        }
+    }
+
+    /** With little of its time left, a call would take the servers' work and then fail. */
+    private boolean isHopeless(Call call, long now) {
+        return now - call.calledNanos > timeoutNanos / 2;
+    }
+
     private @Nullable Call take() {
-        Call call = calls.poll();
+        Call call = take(calls);
+        return call != null ? call : take(overdue);
+    }
+
+    private @Nullable Call take(Queue<Call> queue) {
+        Call call = queue.poll();
         if (call != null) {
             count(-call.size, -call.bytes);
         }

@@ -38,6 +38,7 @@ public final class Peers {
     private final Map<Long, Peer> byNode = new HashMap<>();
     private @Nullable Peer lastHeard;
 
+    private final ReadWindow window = new ReadWindow();
     private volatile boolean busyLink;
     private long busyUntilNanos;
 
@@ -61,6 +62,7 @@ public final class Peers {
     public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
         long sent = loop.nanos();
         peer.detector.owe(sent);
+        window.sent(sent);
         peer.stampedNanos = sent;
         request.setNanos(sent).setMachine(loop.machine());
         if (timed && !request.hasPing() && peer.gathered++ == 0) {
@@ -70,6 +72,7 @@ public final class Peers {
         send(peer, reads, request, timeoutNanos, reply -> {
             long now = loop.nanos();
             peer.detector.settle();
+            window.answered(sent);
             if (!isLost(reply) && peer.relay == null) {
                 peer.observeClock(reply, now);
             }
@@ -88,6 +91,10 @@ public final class Peers {
             }
             onReply.accept(reply);
         });
+    }
+
+    public boolean hasRoomForReads() {
+        return window.hasRoom(loop.nanos());
     }
 
     /** Whether a server has just said that another link would get a thread of its own. From any thread. */

@@ -15,10 +15,13 @@ public final class Throttle {
     private static final long PATIENCE_NANOS = 500_000_000;
 
     private static final long FORGET_NANOS = 200_000_000;
+    /** Each attempt beyond one is a refusal, made in time that the server could have spent on answers. */
+    private static final double ATTEMPTS_PER_SUCCESS = 1.25;
+
     private static final int MAX_RANGES = 1024;
 
     private final class Overload {
-        final RetryBudget budget = new RetryBudget(loop);
+        final RetryBudget budget = new RetryBudget(loop, ATTEMPTS_PER_SUCCESS);
         final long sinceNanos = loop.nanos();
         long refusedNanos;
     }
