@@ -15,6 +15,7 @@ import java.util.List;
  * @param maxAnswerBytes memory for the answers being gathered, all together; streams and counts need none
  * @param hedging whether a slow search also asks another replica
  * @param threads the most threads that a {@link MeanderClient} starts, as its load grows
+ * @param shortMoveShare the share of short moves among a layer's writes from which they try the ground before their homes; 0 for always
  */
 public record ClientOptions(
         List<String> servers,
@@ -24,7 +25,8 @@ public record ClientOptions(
         int pageBytes,
         long maxAnswerBytes,
         boolean hedging,
-        int threads) {
+        int threads,
+        double shortMoveShare) {
     private static final int MAX_THREADS = 256;
 
     public ClientOptions {
@@ -65,7 +67,8 @@ public record ClientOptions(
                 pageBytes,
                 maxAnswerBytes,
                 hedging,
-                Math.max(1, Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors() * 3 / 4)));
+                Math.max(1, Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors() * 3 / 4)),
+                MovingLayers.WORTHWHILE_SHARE);
     }
 
     /** The defaults, for addresses separated by commas. */
@@ -85,30 +88,42 @@ public record ClientOptions(
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 
     public ClientOptions withMaxReads(int maxReads) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 
     public ClientOptions withMaxWrites(int maxWrites) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 
     public ClientOptions withPageBytes(int pageBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 
     public ClientOptions withMaxAnswerBytes(long maxAnswerBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 
     public ClientOptions withHedging(boolean hedging) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
+    }
+
+    public ClientOptions withShortMoveShare(double shortMoveShare) {
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 
     public ClientOptions withThreads(int threads) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, shortMoveShare);
     }
 }

@@ -146,6 +146,9 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
             if (fetched.hasFailure()) {
                 noteRefusal(fetched.getFailure().getMessage());
                 hints.addAll(fetched.getFailure().getHintsList());
+            } else if (fetched.hasOnward()) {
+                want.settled = true;
+                want(want.name, fetched.getOnward());
             } else if (settle(want, fetched)) {
                 want.settled = true;
                 cluster.outages.served(want.key);

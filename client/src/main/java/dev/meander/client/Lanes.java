@@ -99,7 +99,7 @@ final class Lanes {
     /** A lane that waits for its single write goes on at once. */
     void scouted(PendingWrite pending, WriteResult result) {
         pending.scout = false;
-        Route route = cluster.map.route(pending.homeKey());
+        Route route = cluster.map.route(pending.routeKey());
         Lane lane = route == null ? null : lanes.get(route.range().getId());
         if (lane != null && lane.leaderless) {
             lane.leaderless = result.getFailure().getCode() == Failure.Code.MISROUTED;
@@ -122,7 +122,7 @@ final class Lanes {
         if (lane.queue.isEmpty() || now < lane.notBeforeNanos) {
             return lane.queue.isEmpty();
         }
-        Route route = cluster.map.route(lane.queue.first().homeKey());
+        Route route = cluster.map.route(lane.queue.first().routeKey());
         if (route == null || route.range().getId() != lane.route.range().getId()) {
             lane.queue.takeAll(owner::reconsider);
             return true;
@@ -136,7 +136,7 @@ final class Lanes {
                 PendingWrite pending = lane.queue.first();
                 if (pending.done
                         || pending.deadlineNanos <= now
-                        || !route.span().contains(pending.homeKey())) {
+                        || !route.span().contains(pending.routeKey())) {
                     owner.reconsider(pending);
                 } else if (peer.equals(pending.heldBy)) {
                     owner.delay(pending);

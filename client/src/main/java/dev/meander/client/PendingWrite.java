@@ -3,8 +3,10 @@ package dev.meander.client;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.routing.LeaderSearch;
 import dev.meander.client.routing.Peer;
+import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.RequestLimits;
+import dev.meander.wire.Patch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +59,12 @@ final class PendingWrite {
     boolean scout;
 
     boolean done;
+
+    /** That of its position, for as long as it tries the ground before its home. */
+    @Nullable
+    Key groundKey;
+
+    private boolean lend;
     /** The last thing that a server said against it. */
     String refusal = "";
     /** Set once a server has called it unavailable: it then tries each replica by itself. */
@@ -80,8 +88,21 @@ final class PendingWrite {
         return bytes;
     }
 
-    Key homeKey() {
-        return new Key(homeCell, 0);
+    /** The key whose range's leader is to get the write. */
+    Key routeKey() {
+        return groundKey != null ? groundKey : new Key(homeCell, 0);
+    }
+
+    /** For a write of a layer that moves. */
+    void preferGround() {
+        lend = true;
+        Patch patch = write.extras.patch();
+        if (!write.delete
+                && write.condition != Write.Condition.ABSENT
+                && write.extras.ttlMillis() == 0
+                && (patch == null || !patch.getKeepPosition())) {
+            groundKey = write.name.groundKey(Geo.cell(write.lat, write.lon));
+        }
     }
 
     /** Of two writes in a row that always succeed and set the same parts, only the second need be sent. */
@@ -109,6 +130,8 @@ final class PendingWrite {
                 .setValue(UnsafeByteOperations.unsafeWrap(write.value))
                 .setClient(client)
                 .setStamp(stamp)
+                .setLocal(groundKey != null)
+                .setLend(lend && groundKey == null)
                 .setFolded(superseded.size())
                 .setIfAbsent(write.condition == Write.Condition.ABSENT)
                 .setIfPresent(write.condition == Write.Condition.PRESENT)

@@ -52,8 +52,11 @@ final class WriteSender {
 
     private final Cluster cluster;
     private final Listener listener;
-    private final Map<Peer, Outbox> unsent = new LinkedHashMap<>();
-    private final Map<Peer, Outbox> outboxes = new LinkedHashMap<>();
+    /** A request is answered as a whole, so writes for the ground go apart from the slower ones for homes. */
+    private record Destination(Peer peer, boolean ground) {}
+
+    private final Map<Destination, Outbox> unsent = new LinkedHashMap<>();
+    private final Map<Destination, Outbox> outboxes = new LinkedHashMap<>();
 
     WriteSender(Cluster cluster, Listener listener) {
         this.cluster = cluster;
@@ -62,7 +65,8 @@ final class WriteSender {
 
     /** False if the server has too much in flight. What is offered leaves at the next {@link #flush}, or sooner. */
     boolean offer(Peer peer, PendingWrite pending) {
-        Outbox outbox = outboxes.computeIfAbsent(peer, Outbox::new);
+        Destination to = new Destination(peer, pending.groundKey != null);
+        Outbox outbox = outboxes.computeIfAbsent(to, each -> new Outbox(each.peer));
         if (outbox.bytesInFlight + outbox.bytes >= (pending.caller.isBulk() ? outbox.bulk.bytes() : SERVER_BYTES)) {
             return false;
         }
@@ -71,19 +75,19 @@ final class WriteSender {
             pending.stamp = cluster.peers.stamps.next();
         }
         if (outbox.writes.isEmpty()) {
-            unsent.put(peer, outbox);
+            unsent.put(to, outbox);
         }
         outbox.writes.add(pending);
         outbox.bytes += pending.bytes();
         if (outbox.bytes >= REQUEST_BYTES) {
-            unsent.remove(peer);
+            unsent.remove(to);
             send(peer, outbox);
         }
         return true;
     }
 
     void flush() {
-        unsent.forEach(this::send);
+        unsent.forEach((to, outbox) -> send(to.peer, outbox));
         unsent.clear();
     }
 

@@ -26,6 +26,7 @@ final class Writer implements Lanes.Owner {
     private final WriteSender sender;
     private final Lanes lanes;
     private final Resends resends;
+    private final MovingLayers moving;
     private final ArrayDeque<PendingWrite> ready = new ArrayDeque<>();
     private final List<PendingWrite> delayed = new ArrayList<>();
     private boolean flushing;
@@ -39,6 +40,7 @@ final class Writer implements Lanes.Owner {
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
         this.lanes = new Lanes(cluster, sender, this);
+        this.moving = new MovingLayers(options.shortMoveShare());
         this.resends = new Resends(cluster.loop);
     }
 
@@ -75,6 +77,9 @@ final class Writer implements Lanes.Owner {
     }
 
     private void release(PendingWrite pending) {
+        if (moving.isMoving(pending.write)) {
+            pending.preferGround();
+        }
         ready.add(pending);
         flushSoon();
     }
@@ -122,7 +127,7 @@ final class Writer implements Lanes.Owner {
         if (pending.done) {
             return;
         }
-        Route route = cluster.map.route(pending.homeKey());
+        Route route = cluster.map.route(pending.routeKey());
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, AsyncClient.CLOSED);
         } else if (pending.deadlineNanos <= now) {
@@ -210,7 +215,8 @@ final class Writer implements Lanes.Owner {
             lanes.scouted(pending, result);
         }
         if (!result.hasFailure()) {
-            cluster.outages.served(pending.homeKey());
+            cluster.outages.served(pending.routeKey());
+            moving.saved(pending.write, result.getShortMove());
             resends.answered(peer, pending);
             order.finish(pending, new Outcome(result.getVersion(), result.getExisted(), null));
             return;
@@ -233,6 +239,12 @@ final class Writer implements Lanes.Owner {
                                         ? MeanderException.onLoop(
                                                 ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
                                         : MeanderException.of(failure)));
+            }
+            case ASK_HOME -> {
+                cluster.outages.served(pending.routeKey());
+                pending.groundKey = null;
+                pending.tour = null;
+                ready.add(pending);
             }
             case MISROUTED -> misrouted(pending, peer, failure);
             case UNAVAILABLE -> {
@@ -272,7 +284,7 @@ final class Writer implements Lanes.Owner {
     }
 
     private void misrouted(PendingWrite pending, Peer peer, Failure failure) {
-        Route route = cluster.map.route(pending.homeKey());
+        Route route = cluster.map.route(pending.routeKey());
         LeaderSearch search = pending.tour != null ? pending.tour : route == null ? null : lanes.search(route);
         if (route != null && search != null) {
             search.refusedBy(peer, route);

@@ -121,6 +121,7 @@ public final class Simulation {
 
     private ClientOptions bend(ClientOptions options, boolean calm) {
         return options.withHedging(world.chance(0.7))
+                .withShortMoveShare(world.pick(List.of(0.0, 0.0, 0.1, options.shortMoveShare())))
                 .withPageBytes(world.chance(0.3) ? options.pageBytes() : (int) world.between(50, 5000))
                 .withTimeout(
                         calm || world.chance(0.6) ? options.timeout() : Duration.ofMillis(world.between(200, 20_000)));

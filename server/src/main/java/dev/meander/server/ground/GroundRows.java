@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class GroundRows {
     private GroundRows() {}
 
-    /** False for the rows that hold pages of notes. */
+    /** False for the rows that hold pages of notes, and for anchors. */
     public static boolean isItem(byte[] rowName) {
-        return !Notes.isPage(rowName);
+        return !Notes.isPage(rowName) && !Anchor.isAnchor(rowName);
     }
 
-    /** For a row that is no item. */
+    /** For a page of notes. */
     public static void forEachNote(Key key, byte[] row, Consumer<Note> action) {
         NotePage page = new NotePage(key, row);
         for (int end = page.end(); end > 0; end = page.previous(end)) {

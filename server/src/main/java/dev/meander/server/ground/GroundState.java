@@ -10,15 +10,21 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.SharedLock;
+import dev.meander.server.base.VersionClock;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Fetched;
+import dev.meander.wire.Loan;
 import dev.meander.wire.Note;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
+import dev.meander.wire.StepRequest;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
@@ -37,6 +43,7 @@ public final class GroundState implements RangeState {
     private Span span;
     private @Nullable GroundIndex index;
     private Notes notes;
+    private Anchors anchors = new Anchors();
     private Completions completions = new Completions();
     /** Only a merge can bring both copies of an item in mid-move into one range. */
     private boolean mayRepeat;
@@ -82,6 +89,17 @@ public final class GroundState implements RangeState {
     public Fetched fetch(long cell, ItemName name, long version) {
         Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
         byte[] row = index().get(cell, name);
+        Anchor anchor = row == null ? anchors.get(name) : null;
+        if (anchor != null && anchor.since() == version && anchor.cell() != cell) {
+            if (!span.contains(name.groundKey(anchor.cell()))) {
+                return fetched.setOnward(Place.newBuilder()
+                                .setName(name.toWire())
+                                .setCell(anchor.cell())
+                                .setVersion(anchor.version()))
+                        .build();
+            }
+            row = index().get(anchor.cell(), name);
+        }
         Note note = row == null ? notes.newest(cell, name, version) : null;
         if (row != null) {
             fetched.setItem(GroundRows.item(name, row));
@@ -91,6 +109,14 @@ public final class GroundState implements RangeState {
         return fetched.build();
     }
 
+    /** Whether a write to this cell is worth logging here. Needs residence. */
+    public boolean mayTake(ItemName name, Write write, long cell, VersionClock clock) {
+        Anchor anchor = anchors.get(name);
+        return anchor != null
+                && LocalWrites.takes(anchor, name, write, cell, span, floor)
+                && clock.admitsVersion(anchor.version() + Integer.toUnsignedLong(write.getFolded()));
+    }
+
     @Override
     public boolean needsRows(Command command) {
         for (Change step : command.getSteps().getStepsList()) {
@@ -98,7 +124,7 @@ public final class GroundState implements RangeState {
                 return true;
             }
         }
-        return !command.hasSteps();
+        return !command.hasSteps() || command.getSteps().getWritesCount() > 0;
     }
 
     @Override
@@ -122,10 +148,58 @@ public final class GroundState implements RangeState {
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
+        for (int from = 0; from < command.getSteps().getWritesCount(); from += PREFETCH_STEPS) {
+            write(command.getSteps(), from, changes, reply);
+        }
         if (index != null) {
             recount();
         }
         return reply.setFloor(floor);
+    }
+
+    /** Takes the next few of an entry's writes. */
+    private void write(StepRequest entry, int from, Changes changes, StepReply.Builder reply) {
+        ItemName[] names = new ItemName[Math.min(PREFETCH_STEPS, entry.getWritesCount() - from)];
+        long[] cells = new long[names.length];
+        for (int i = 0; i < names.length; i++) {
+            names[i] = ItemName.of(entry.getWrites(from + i).getName());
+            cells[i] = entry.getCells(from + i);
+        }
+        if (names.length > 2) {
+            index().prefetch(cells, names);
+        }
+        for (int i = 0; i < names.length; i++) {
+            reply.addWritten(write(names[i], entry.getWrites(from + i), cells[i], entry.getClock(), changes));
+        }
+    }
+
+    private WriteResult write(ItemName name, Write write, long cell, long clock, Changes changes) {
+        Anchor anchor = anchors.get(name);
+        if (anchor == null || !LocalWrites.takes(anchor, name, write, cell, span, floor)) {
+            return LocalWrites.ASK_HOME;
+        }
+        LocalWrites.Judgement judged = LocalWrites.judge(anchor, name, write, cell, clock, floor, index());
+        anchors.save(name, anchor, changes);
+        Change move = judged.step();
+        if (move != null) {
+            step(name, move, changes);
+        }
+        return judged.result();
+    }
+
+    private Result recall(ItemName name, Change step, Changes changes, StepReply.Builder reply) {
+        if (!span.contains(name.groundKey(step.getCell()))) {
+            return Result.NOT_HERE;
+        }
+        Anchor anchor = anchors.get(name);
+        if (anchor == null || anchor.since() != step.getVersion()) {
+            reply.addLoans(Loan.getDefaultInstance());
+        } else {
+            anchor.seal();
+            anchors.save(name, anchor, changes);
+            reply.addLoans(anchor.toWire(floor));
+        }
+        return Result.RECALLED;
     }
 
     private void take(List<Change> steps, Changes changes, StepReply.Builder reply) {
@@ -145,6 +219,8 @@ public final class GroundState implements RangeState {
             Change step = steps.get(i);
             if (index == null) {
                 reply.addResults(arriveUnseen(names[i], step, changes));
+            } else if (step.getRecall()) {
+                reply.addResults(recall(names[i], step, changes, reply));
             } else if (step.hasPatch() || step.hasCheck()) {
                 reply.addResults(stepFromRow(names[i], step, changes, reply));
             } else {
@@ -170,18 +246,47 @@ public final class GroundState implements RangeState {
 
     private Result step(ItemName name, Change step, Changes changes) {
         newcomers.saw(step);
-        if (step.getArrive()) {
-            Result arrival =
-                    span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
-            if (arrival != Result.ARRIVED) {
-                return arrival;
-            }
+        if (!step.getArrive()) {
+            return finish(name, step, changes);
         }
+        if (!span.contains(name.groundKey(step.getCell()))) {
+            return Result.NOT_HERE;
+        }
+        long held = index().version(step.getCell(), name);
+        boolean first = held != step.getVersion() && !isAnchored(name, step);
+        Result arrival = first ? arrive(name, step, held, changes) : Result.ARRIVED;
+        if (arrival != Result.ARRIVED) {
+            return arrival;
+        }
+        Result result = finish(name, step, changes);
+        if (step.getLend() && first && result == Result.DONE) {
+            anchors.save(name, Anchor.of(name, step.getCell(), step.getVersion()), changes);
+        }
+        return result;
+    }
+
+    /** An anchor proves that its change arrived, wherever the item has gone since. */
+    private boolean isAnchored(ItemName name, Change step) {
+        Anchor anchor = step.getLend() ? anchors.get(name) : null;
+        return anchor != null && anchor.since() == step.getVersion();
+    }
+
+    /** Does as much of what follows the arrival as this range owns. */
+    private Result finish(ItemName name, Change step, Changes changes) {
         if (step.hasOrigin()) {
             if (!span.contains(name.groundKey(step.getOrigin()))) {
                 return step.getArrive() ? Result.ARRIVED : Result.NOT_HERE;
             }
             depart(name, step, changes);
+        }
+        if (step.hasDrop()) {
+            if (!span.contains(name.groundKey(step.getDrop()))) {
+                return step.getArrive() || step.hasOrigin() ? Result.DEPARTED : Result.NOT_HERE;
+            }
+            Anchor anchor = anchors.get(name);
+            if (anchor != null && anchor.since() < step.getVersion()) {
+                anchors.remove(name, anchor, changes);
+            }
         }
         return Result.DONE;
     }
@@ -205,7 +310,8 @@ public final class GroundState implements RangeState {
         if (!endsHere) {
             return forward(step.toBuilder().clearOrigin().build(), reply);
         }
-        return index().version(step.getCell(), name) == step.getVersion() ? Result.DONE : Result.SUPERSEDED;
+        boolean arrived = index().version(step.getCell(), name) == step.getVersion() || isAnchored(name, step);
+        return arrived ? finish(name, step.toBuilder().clearOrigin().build(), changes) : Result.SUPERSEDED;
     }
 
     private Result forward(Change step, StepReply.Builder reply) {
@@ -217,14 +323,13 @@ public final class GroundState implements RangeState {
         return Result.FORWARD;
     }
 
-    private Result arrive(ItemName name, Change step, Changes changes) {
+    private Result arrive(ItemName name, Change step, long held, Changes changes) {
         long cell = step.getCell();
-        long held = index().version(cell, name);
         if (held == 0 && notes.newest(cell, name, step.getVersion()) != null) {
             return Result.SUPERSEDED;
         }
-        if (held >= step.getVersion()) {
-            return held == step.getVersion() ? Result.ARRIVED : Result.SUPERSEDED;
+        if (held > step.getVersion()) {
+            return Result.SUPERSEDED;
         }
         if (step.getVersion() <= floor) {
             return Result.BELOW_FLOOR;
@@ -304,6 +409,7 @@ public final class GroundState implements RangeState {
         return new Loader() {
             final GroundIndex loaded = new GroundIndex();
             final Notes loadedNotes = new Notes(span.start());
+            final Anchors loadedAnchors = new Anchors();
             final LongStream.Builder hashes = LongStream.builder();
             boolean repeats;
             long newest;
@@ -312,6 +418,9 @@ public final class GroundState implements RangeState {
             public void row(Key key, byte[] name, byte[] value) {
                 if (Notes.isPage(name)) {
                     loadedNotes.load(key, value);
+                } else if (Anchor.isAnchor(name)) {
+                    Anchor anchor = Anchor.stored(name, value);
+                    loadedAnchors.load(anchor.name(), anchor);
                 } else {
                     loaded.put(key.cell(), new ItemName(name), value);
                     hashes.add(key.hash());
@@ -331,15 +440,16 @@ public final class GroundState implements RangeState {
 
             @Override
             public void install() {
-                adopt(loaded, loadedNotes, repeats, newest);
+                adopt(loaded, loadedNotes, loadedAnchors, repeats, newest);
             }
         };
     }
 
-    private void adopt(GroundIndex newIndex, Notes newNotes, boolean repeats, long newest) {
+    private void adopt(GroundIndex newIndex, Notes newNotes, Anchors newAnchors, boolean repeats, long newest) {
         newcomers.reset(newest);
         index = newIndex;
         notes = newNotes;
+        anchors = newAnchors;
         mayRepeat = repeats;
         newIndex.setMayRepeat(repeats);
         recount();
@@ -349,18 +459,26 @@ public final class GroundState implements RangeState {
     public void evict() {
         index = null;
         newcomers.shrink();
+        anchors = new Anchors();
         notes = new Notes(span.start());
     }
 
     @Override
     public long memoryBytes() {
-        return index == null ? newcomers.memoryBytes() : index.memoryBytes() + notes.memoryBytes();
+        return index == null
+                ? newcomers.memoryBytes()
+                : index.memoryBytes() + notes.memoryBytes() + anchors.memoryBytes();
     }
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
         GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
-        right.adopt(index().splitOff(from), notes.splitOff(from, changes), mayRepeat, newcomers.newestSeen());
+        right.adopt(
+                index().splitOff(from),
+                notes.splitOff(from, changes),
+                anchors.splitOff(from),
+                mayRepeat,
+                newcomers.newestSeen());
         right.completions = completions.inherited();
         span = new Span(span.start(), from);
         recount();
@@ -375,6 +493,7 @@ public final class GroundState implements RangeState {
         adopt(
                 left.index(),
                 left.notes.mergedWith(right.notes),
+                left.anchors.mergedWith(right.anchors),
                 left.index().mayRepeat(),
                 Math.max(left.newcomers.newestSeen(), right.newcomers.newestSeen()));
         completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);

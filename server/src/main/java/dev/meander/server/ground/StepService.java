@@ -1,5 +1,6 @@
 package dev.meander.server.ground;
 
+import static dev.meander.server.base.Counters.Event.LOCAL_WRITES;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
@@ -20,6 +21,7 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReplyOrBuilder;
 import dev.meander.wire.StepRequest;
+import dev.meander.wire.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -62,13 +64,16 @@ public final class StepService {
 
     /** The cell of {@link #keyOf}. */
     public static long cellOf(Change step) {
+        if (step.hasDrop() && !step.getArrive() && !step.hasOrigin()) {
+            return step.getDrop();
+        }
         return !step.getArrive() || (step.hasPatch() && step.hasOrigin()) ? step.getOrigin() : step.getCell();
     }
 
     public void handle(StepRequest request, Consumer<Message.Builder> reply) {
         long range = request.getRange();
         Call call = new Call(request, reply);
-        if (request.getStepsCount() == 0) {
+        if (request.getStepsCount() == 0 && request.getWritesCount() == 0) {
             take(range, List.of(call));
             return;
         }
@@ -121,12 +126,20 @@ public final class StepService {
                     leader.recordWrite(keyOf(step));
                 }
             }
+            for (int i = 0; i < call.request.getWritesCount(); i++) {
+                Write write = call.request.getWrites(i);
+                all.addWrites(write).addCells(call.request.getCells(i));
+                leader.recordWrite(ItemName.of(write.getName()).groundKey(call.request.getCells(i)));
+            }
         }
-        if (all.getStepsCount() == 0) {
+        if (all.getWritesCount() > 0) {
+            all.setClock(services.clock().now());
+            services.counters().add(LOCAL_WRITES, all.getWritesCount());
+        } else if (all.getStepsCount() == 0) {
             answer(replica, calls, StepReply.newBuilder());
             return;
         }
-        Runnable lost = () -> refuse(calls, replica.notLeader());
+        Runnable lost = () -> calls.forEach(call -> refuse(List.of(call), lost(replica, call)));
         Command command = Command.newBuilder().setSteps(all).build();
         if (!leader.propose(
                 command, result -> answer(replica, calls, (StepReply.Builder) requireNonNull(result)), lost)) {
@@ -134,10 +147,19 @@ public final class StepService {
         }
     }
 
+    /** A home repeats its steps whatever it is told, but a client must know that its write may yet happen. */
+    private static Failure lost(Replica replica, Call call) {
+        return call.request.getWritesCount() == 0
+                ? replica.notLeader()
+                : replica.notLeader().toBuilder().setCode(Failure.Code.IN_DOUBT).build();
+    }
+
     /** Gives each call its part of the entry's results. */
     private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
         int next = 0;
         int forwards = 0;
+        int loans = 0;
+        int written = 0;
         for (Call call : calls) {
             StepReply.Builder part = StepReply.newBuilder().setFloor(all.getFloor());
             for (int i = 0; i < call.request.getStepsCount(); i++) {
@@ -145,7 +167,12 @@ public final class StepService {
                 part.addResults(result);
                 if (result == StepReply.Result.FORWARD) {
                     part.addForwards(all.getForwards(forwards++));
+                } else if (result == StepReply.Result.RECALLED) {
+                    part.addLoans(all.getLoans(loans++));
                 }
+            }
+            for (int i = 0; i < call.request.getWritesCount(); i++) {
+                part.addWritten(all.getWritten(written++));
             }
             call.reply.accept(withHints(call.request, replica, part));
         }

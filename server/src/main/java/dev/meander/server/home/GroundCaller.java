@@ -10,6 +10,7 @@ import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Loan;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepReply;
@@ -38,6 +39,11 @@ final class GroundCaller {
         boolean isWaiting();
 
         void stepped(StepReply.Result result, long floor);
+
+        /** The answer to a recall. */
+        default void recalled(Loan loan) {
+            throw new IllegalStateException("no recall was sent");
+        }
     }
 
     record Step(Key key, Change change, Sender sender, long beganNanos) {}

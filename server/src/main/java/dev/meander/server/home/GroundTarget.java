@@ -11,6 +11,7 @@ import dev.meander.server.ground.StepService;
 import dev.meander.server.home.GroundCaller.Step;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Loan;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
@@ -249,6 +250,7 @@ final class GroundTarget {
         pace.answered(call.sentNanos, now);
         reply.getHintsList().forEach(services.map()::learn);
         int forwards = 0;
+        int loans = 0;
         for (int i = 0; i < call.steps.size(); i++) {
             Step step = call.steps.get(i);
             admission.finished(1, step.beganNanos(), now);
@@ -257,6 +259,11 @@ final class GroundTarget {
             } else if (reply.getResults(i) == StepReply.Result.FORWARD) {
                 Change next = reply.getForwards(forwards++);
                 caller.route(new Step(StepService.keyOf(next), next, step.sender(), step.beganNanos()));
+            } else if (reply.getResults(i) == StepReply.Result.RECALLED) {
+                Loan loan = reply.getLoans(loans++);
+                if (step.sender().isWaiting()) {
+                    step.sender().recalled(loan);
+                }
             } else if (step.sender().isWaiting()) {
                 step.sender().stepped(reply.getResults(i), reply.getFloor());
             }

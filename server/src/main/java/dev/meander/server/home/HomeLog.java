@@ -124,8 +124,15 @@ final class HomeLog {
                 HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDone(done);
         done.clear();
         again.forEach(turn -> batch.addAgain(turn.place()));
+        boolean lending = writes.stream().anyMatch(Turn::lends);
         batch.setFresh(writes.stream().allMatch(turn -> turn.fresh));
         for (Turn turn : writes) {
+            if (turn.loan != null) {
+                batch.putRecalled(batch.getWritesCount(), turn.loan);
+            }
+            if (lending) {
+                batch.addLends(turn.lends());
+            }
             batch.addWrites(turn.propose()).addCells(turn.cell);
             if (!turn.write().getBackground()) {
                 leadership.recordWrite(turn.name.homeKey());

@@ -82,11 +82,16 @@ final class HomePage {
         return at < 0 || !exists(at) ? HomeRow.NOWHERE : rows.cell(at);
     }
 
+    boolean isLent(long key, byte[] name) {
+        int at = find(key, name);
+        return at >= 0 && rows.version(at) < 0;
+    }
+
     HomeRow get(long key, byte[] name) {
         int at = find(key, name);
         return at < 0 || rows.cell(at) == REMOVED
                 ? HomeRow.ABSENT
-                : new HomeRow(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
+                : HomeRow.unpack(rows.cell(at), rows.version(at), deadlines.of(at), receipts.of(at));
     }
 
     void put(long key, byte[] name, HomeRow row) {
@@ -101,7 +106,7 @@ final class HomePage {
             removedBytes -= rows.cell(at) == REMOVED ? rows.size(at) : 0;
             receipts.replace(at, row.receipts());
         }
-        rows.set(at, row.cell(), row.version());
+        rows.set(at, row.cell(), row.packedVersion());
         deadlines.set(at, row.deadline());
         if (!row.exists() && row.receipts().isEmpty()) {
             receipts.remind(at);
@@ -114,7 +119,7 @@ final class HomePage {
             if (exists(at)) {
                 byte[] name = rows.name(at);
                 if (keyOf(name) >= from) {
-                    action.accept(name, new HomeRow(rows.cell(at), rows.version(at), List.of()));
+                    action.accept(name, HomeRow.unpack(rows.cell(at), rows.version(at), 0, List.of()));
                 }
             }
         }

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a home knows of one name: the item's cell, version and deadline (0 if it never expires), and a receipt for each client that has written it lately.
  * Stored as those numbers in that order, big-endian. A deadline is stored only if there is one, after a byte that no receipt starts with.
+ *
+ * @param lent the ground may order the item's writes, at an anchor that this version made in this cell. Such an item has no deadline.
  */
-public record HomeRow(long cell, long version, long deadline, List<Receipt> receipts) {
+public record HomeRow(long cell, long version, long deadline, List<Receipt> receipts, boolean lent) {
     /** The cell of an item that does not exist. Its row stays only while it has receipts. */
     public static final long NOWHERE = -1;
 
@@ -20,12 +22,27 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;
     private static final byte DEADLINE = 0x40;
+    private static final byte LENT = 0x41;
 
     /** A client's last write of this name and how it went. It expires when its home has forgotten its version. */
     public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {}
 
     public HomeRow(long cell, long version, List<Receipt> receipts) {
         this(cell, version, 0, receipts);
+    }
+
+    public HomeRow(long cell, long version, long deadline, List<Receipt> receipts) {
+        this(cell, version, deadline, receipts, false);
+    }
+
+    /** From its {@link #packedVersion}. */
+    static HomeRow unpack(long cell, long packedVersion, long deadline, List<Receipt> receipts) {
+        return new HomeRow(cell, packedVersion & Long.MAX_VALUE, deadline, receipts, packedVersion < 0);
+    }
+
+    /** The version, with the sign bit set if it is lent. */
+    long packedVersion() {
+        return lent ? version | Long.MIN_VALUE : version;
     }
 
     public static HomeRow decode(ByteBuffer bytes) {
@@ -36,6 +53,8 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
             bytes.get();
             deadline = bytes.getLong();
         }
+        boolean lent = bytes.hasRemaining() && bytes.get(bytes.position()) == LENT;
+        bytes.position(bytes.position() + (lent ? 1 : 0));
         List<Receipt> receipts = new ArrayList<>(bytes.remaining() / RECEIPT_BYTES);
         while (bytes.hasRemaining()) {
             int flags = bytes.get();
@@ -46,16 +65,21 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
                     (flags & EXISTED) != 0,
                     (flags & CONFLICT) != 0));
         }
-        return new HomeRow(cell, version, deadline, receipts);
+        return new HomeRow(cell, version, deadline, receipts, lent);
     }
 
     byte[] encode() {
-        ByteBuffer bytes = ByteBuffer.allocate(
-                        FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES) + receipts.size() * RECEIPT_BYTES)
+        ByteBuffer bytes = ByteBuffer.allocate(FIXED_BYTES
+                        + (lent ? 1 : 0)
+                        + (deadline == 0 ? 0 : 1 + Long.BYTES)
+                        + receipts.size() * RECEIPT_BYTES)
                 .putLong(cell)
                 .putLong(version);
         if (deadline != 0) {
             bytes.put(DEADLINE).putLong(deadline);
+        }
+        if (lent) {
+            bytes.put(LENT);
         }
         for (Receipt receipt : receipts) {
             bytes.put((byte) ((receipt.existed ? EXISTED : 0) | (receipt.conflict ? CONFLICT : 0)))
@@ -67,7 +91,7 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     }
 
     HomeRow with(List<Receipt> others) {
-        return new HomeRow(cell, version, deadline, others);
+        return new HomeRow(cell, version, deadline, others, lent);
     }
 
     public boolean exists() {

@@ -16,6 +16,7 @@ import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
+import dev.meander.wire.Loan;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
@@ -50,18 +51,19 @@ public final class HomeState implements RangeState {
             this.change = change;
         }
 
-        WriteResult result(boolean existed) {
+        WriteResult result(boolean existed, boolean shortMove) {
             return WriteResult.newBuilder()
                     .setVersion(change.getVersion())
                     .setExisted(existed)
+                    .setShortMove(shortMove)
                     .build();
         }
     }
 
-    /** What became of one logged write: it is either settled, or pending until the ground has followed. */
+    /** What became of one logged write: it is settled, or pending until the ground has followed, or both if only an anchor is left to drop. */
     record Decision(@Nullable WriteResult settled, @Nullable Pending pending, boolean existed, boolean repeated) {
         WriteResult result() {
-            return pending == null ? requireNonNull(settled) : pending.result(existed);
+            return settled != null ? settled : requireNonNull(pending).result(existed, false);
         }
     }
 
@@ -106,11 +108,13 @@ public final class HomeState implements RangeState {
         return pending.all();
     }
 
-    /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item. */
+    /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item, and if the ground may have changed it since. */
     @Nullable
     Change arrived(byte[] name, HomeRow row) {
         Pending found = pending.of(new ItemName(name), row);
-        return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
+        return found != null && found.arrived && found.change.getArrive() && !found.change.hasPatch() && !row.lent()
+                ? found.change
+                : null;
     }
 
     /** Changes that are logged count, whether or not the ground has followed yet. */
@@ -165,18 +169,63 @@ public final class HomeState implements RangeState {
             table.prefetch(names);
         }
         for (int i = 0; i < names.length; i++) {
-            decisions[again + i] = span.contains(names[i].homeKey())
-                    ? decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes)
-                    : MISROUTED;
+            decisions[again + i] = span.contains(names[i].homeKey()) ? decide(names[i], batch, i, changes) : MISROUTED;
         }
         return decisions;
     }
 
-    private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
+    private Decision decide(ItemName name, HomeBatch batch, int i, Changes changes) {
         HomeRow row = table == null ? HomeRow.ABSENT : table.get(name);
         if (!batch.getFresh() && pending.of(name, row) != null) {
             return MISROUTED;
         }
+        if (!row.lent()) {
+            return judge(name, row, batch, i, HomeRow.NOWHERE, changes);
+        }
+        Loan loan = batch.getRecalledOrDefault(i, null);
+        if (loan == null) {
+            return MISROUTED;
+        }
+        long drop = loan.getVersion() == 0 ? HomeRow.NOWHERE : row.cell();
+        HomeRow back = takeBack(row, loan);
+        store(name, row, back, changes);
+        Decision decision = judge(name, back, batch, i, drop, changes);
+        if (drop == HomeRow.NOWHERE || decision.pending() != null) {
+            return decision;
+        }
+        Pending onlyDrop = new Pending(
+                name,
+                Change.newBuilder()
+                        .setName(name.toWire())
+                        .setVersion(nextVersion(batch.getClock()))
+                        .setDrop(drop)
+                        .build());
+        pending.add(onlyDrop);
+        return new Decision(decision.settled(), onlyDrop, decision.existed(), decision.repeated());
+    }
+
+    /** The row of a lent item, once the home knows all that its anchor did. */
+    private HomeRow takeBack(HomeRow row, Loan loan) {
+        HomeRow back = loan.getVersion() == 0
+                ? new HomeRow(row.cell(), row.version(), row.receipts())
+                : new HomeRow(loan.getCell(), loan.getVersion(), row.receipts());
+        forgotten = Math.max(forgotten, loan.getFloor());
+        long newest = forgotten;
+        for (Loan.Receipt each : loan.getReceiptsList()) {
+            Receipt receipt =
+                    new Receipt(each.getClient(), each.getStamp(), each.getVersion(), true, each.getConflict());
+            back = back.with(back.liveReceipts(forgotten, receipt));
+            newest = Math.max(newest, each.getVersion());
+        }
+        // The item's own version is at most the floor, or that of some receipt.
+        highestVersion = Math.max(highestVersion, newest);
+        return back;
+    }
+
+    /** For the batch's write at this index. {@code drop} is the cell of an anchor that its change must remove. */
+    private Decision judge(ItemName name, HomeRow row, HomeBatch batch, int i, long drop, Changes changes) {
+        Write write = batch.getWrites(i);
+        long cell = batch.getCells(i);
         if (write.getClient() == 0) {
             boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
             return due
@@ -186,6 +235,7 @@ public final class HomeState implements RangeState {
                             write,
                             new HomeRow(
                                     HomeRow.NOWHERE, nextVersion(batch.getClock()), row.liveReceipts(forgotten, null)),
+                            drop,
                             changes)
                     : NOT_DUE;
         }
@@ -214,7 +264,9 @@ public final class HomeState implements RangeState {
         long deadline = write.getDelete()
                 ? 0
                 : write.getTtlMs() > 0 ? batch.getLatestMs() + write.getTtlMs() : write.hasPatch() ? row.deadline() : 0;
-        return change(name, row, write, new HomeRow(to, version, deadline, receipts), changes);
+        boolean lent =
+                i < batch.getLendsCount() && batch.getLends(i) && row.exists() && !write.getDelete() && deadline == 0;
+        return change(name, row, write, new HomeRow(to, version, deadline, receipts, lent), drop, changes);
     }
 
     private static boolean needsItem(Write write) {
@@ -224,7 +276,7 @@ public final class HomeState implements RangeState {
     }
 
     /** Stores the row that a write leads to, and holds its change for the ground. */
-    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, Changes changes) {
+    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, long drop, Changes changes) {
         Change.Builder change = Change.newBuilder()
                 .setName(write.getName())
                 .setVersion(row.version())
@@ -245,7 +297,11 @@ public final class HomeState implements RangeState {
                     .setValue(write.getValue())
                     .setAttributes(
                             write.getTtlMs() > 0 ? Attributes.withDeadline(attributes, row.deadline()) : attributes)
+                    .setLend(row.lent())
                     .setFresh(!old.exists());
+        }
+        if (drop != HomeRow.NOWHERE) {
+            change.setDrop(drop);
         }
         if (old.exists() && old.cell() != row.cell()) {
             change.setOrigin(old.cell());
@@ -273,7 +329,7 @@ public final class HomeState implements RangeState {
                         ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
                         : r)
                 .toList();
-        store(name, row, new HomeRow(row.cell(), version, row.deadline(), receipts), changes);
+        store(name, row, new HomeRow(row.cell(), version, row.deadline(), receipts, row.lent()), changes);
         return new Decision(null, renumbered, true, false);
     }
 

@@ -75,6 +75,11 @@ final class HomeTable {
         return directory[slot(key)].has(key, name.bytes());
     }
 
+    boolean isLent(ItemName name) {
+        long key = name.homeKey().cell();
+        return directory[slot(key)].isLent(key, name.bytes());
+    }
+
     /** As the cell of {@link #get}, but cheaper. */
     long cell(ItemName name) {
         long key = name.homeKey().cell();

@@ -23,8 +23,8 @@ final class PendingChanges {
     private @Nullable Pending[] changes = new Pending[LEAST_ROOM];
     private int first;
     private int end;
-    /** The row of a deleted item may be swept away while its change is pending, so these are also kept by name. */
-    private final Map<ItemName, Pending> deletes = new HashMap<>();
+    /** The row of a deleted item may be swept away while its change is pending, and a change that only drops an anchor is in no row, so these are also kept by name. */
+    private final Map<ItemName, Pending> byName = new HashMap<>();
 
     /** Its version must be the highest yet. */
     void add(Pending pending) {
@@ -33,8 +33,8 @@ final class PendingChanges {
         }
         versions[end] = pending.change.getVersion();
         changes[end++] = pending;
-        if (pending.change.getDeleted()) {
-            deletes.put(pending.name, pending);
+        if (!pending.change.getArrive()) {
+            byName.put(pending.name, pending);
         }
     }
 
@@ -49,8 +49,8 @@ final class PendingChanges {
         while (first < end && changes[first] == null) {
             first++;
         }
-        if (!deletes.isEmpty() && removed.change.getDeleted()) {
-            deletes.remove(removed.name);
+        if (!byName.isEmpty() && !removed.change.getArrive()) {
+            byName.remove(removed.name);
         }
         return removed;
     }
@@ -58,8 +58,9 @@ final class PendingChanges {
     /** The name's pending change. The row of an item that exists has the version of its last change. */
     @Nullable
     Pending of(ItemName name, HomeRow row) {
-        if (!row.exists()) {
-            return deletes.isEmpty() ? null : deletes.get(name);
+        Pending named = byName.isEmpty() ? null : byName.get(name);
+        if (named != null || !row.exists()) {
+            return named;
         }
         int at = row.version() < lowestVersion() ? -1 : Arrays.binarySearch(versions, first, end, row.version());
         Pending found = at < 0 ? null : changes[at];

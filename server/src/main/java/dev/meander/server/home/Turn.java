@@ -2,24 +2,27 @@ package dev.meander.server.home;
 
 import static dev.meander.server.base.Counters.Event.FLOOR_REFUSALS;
 import static dev.meander.server.base.Counters.Event.MOVES_ACROSS_RANGES;
+import static dev.meander.server.base.Counters.Event.RECALLS;
 import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
 import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
 import static dev.meander.server.home.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
+import dev.meander.server.ground.LocalWrites;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeLeader.Request;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.server.home.HomeState.Pending;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Loan;
 import dev.meander.wire.Place;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.Write;
@@ -54,14 +57,28 @@ final class Turn implements GroundCaller.Sender {
     /** The home had no row for the name, and only this turn can give it one. */
     boolean fresh;
 
+    private boolean lent;
     private boolean proposed;
     private boolean existed;
-    private boolean departing;
+    /** Of the step that is under way. */
+    private long stepCell;
+
+    /** What the recall of a lent item has brought back, until that is logged. */
+    @Nullable
+    Loan loan;
+
+    /** The write keeps its item in one ground range, as far as this server knows. */
+    private boolean staysInRange;
+
+    private boolean shortMove;
+
+    /** The outcome of a write that changed nothing, while its anchor is being dropped. */
+    private @Nullable WriteResult settled;
 
     /** The question to the ground that the write waits for, if any. */
     private @Nullable Inspection inspection;
 
-    /** Of the item before a write that needs an inspection. */
+    /** Of the item before a write that needs a recall or an inspection. */
     private long originVersion;
 
     /** What the ground has said against the write. */
@@ -93,7 +110,8 @@ final class Turn implements GroundCaller.Sender {
         request = next;
         proposed = false;
         pending = null;
-        departing = false;
+        settled = null;
+        shortMove = false;
         verdict = StepReply.Result.DONE;
         waitingNanos = home.services.loop().nanos();
         Failure refusal = home.log.admit();
@@ -106,7 +124,9 @@ final class Turn implements GroundCaller.Sender {
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
         long origin = home.state.table().cell(name);
-        originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
+        lent = origin != HomeRow.NOWHERE && home.state.table().isLent(name);
+        originVersion =
+                lent || needsInspection(write) ? home.state.table().get(name).version() : 0;
         fresh = origin == HomeRow.NOWHERE && !home.state.table().has(name);
         if (write.getTtlMs() > 0 && !home.services.wallClock().isCurrent()) {
             awaitTime(next);
@@ -141,21 +161,52 @@ final class Turn implements GroundCaller.Sender {
                 || (write.hasPatch() && !write.getAttributes().isEmpty());
     }
 
+    /** Takes a lent item back. Its last change is done, so the anchor is there now or never will be. */
+    private void recall(long origin) {
+        if (!lent) {
+            inspect(origin);
+        } else if (loan == null) {
+            home.services.counters().count(RECALLS);
+            inspection = new Inspection(name.groundKey(origin));
+            Change step = Change.newBuilder()
+                    .setName(name.toWire())
+                    .setArrive(true)
+                    .setRecall(true)
+                    .setCell(origin)
+                    .setVersion(originVersion)
+                    .build();
+            home.ground.send(inspection.key, step, inspection);
+        } else if (loan.getVersion() == 0) {
+            inspect(origin);
+        } else {
+            // The item may have gone to ground that has not been asked yet.
+            lent = false;
+            originVersion = loan.getVersion();
+            home.services.clock().observe(loan.getFloor());
+            check(loan.getCell());
+        }
+    }
+
+    /** Not lending is always safe, and an anchor is made only for a change within one range. */
+    boolean lends() {
+        return staysInRange && write().getLend();
+    }
+
     /** Fields are on the ground. No other write of the name can come between this look at them and the log. */
     private void inspect(long origin) {
         Write write = write();
+        Route route = origin == HomeRow.NOWHERE ? null : home.services.map().route(name.groundKey(origin));
+        staysInRange = route != null && (cell == HomeRow.NOWHERE || route.span().contains(name.groundKey(cell)));
+        shortMove = staysInRange && cell != HomeRow.NOWHERE && cell != origin && write.getTtlMs() == 0;
         if (origin == HomeRow.NOWHERE || !needsInspection(write)) {
             home.log.add(this);
             return;
         }
         inspection = new Inspection(name.groundKey(origin));
-        Change step = Change.newBuilder()
+        Change step = LocalWrites.checkOf(write, originVersion).toBuilder()
                 .setName(write.getName())
                 .setArrive(true)
                 .setCell(origin)
-                .setVersion(originVersion)
-                .setCheck(write.getWhere())
-                .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
         home.ground.send(inspection.key, step, inspection);
     }
@@ -168,7 +219,7 @@ final class Turn implements GroundCaller.Sender {
             if (!home.isCurrent()) {
                 home.end();
             } else if (failure == null) {
-                inspect(origin);
+                recall(origin);
             } else {
                 refuseSoon(failure);
             }
@@ -191,6 +242,7 @@ final class Turn implements GroundCaller.Sender {
     /** The write goes into an entry, and from then on may take effect. */
     Write propose() {
         proposed = true;
+        loan = null;
         // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
         return verdict == StepReply.Result.DONE
                 ? write()
@@ -203,20 +255,21 @@ final class Turn implements GroundCaller.Sender {
 
     void logged(Decision decision) {
         existed = decision.existed();
-        if (decision.pending() != null) {
-            drive(decision.pending());
-        } else {
+        if (decision.settled() != null) {
             home.services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
             WriteResult result = decision.result();
             boolean crowded = verdict == StepReply.Result.TOO_MANY_FIELDS
                     && result.getFailure().getCode() == Failure.Code.CONFLICT;
-            finish(
-                    crowded
-                            ? failed(Wire.failure(
-                                    Failure.Code.TOO_LARGE,
-                                    "the patch would leave the item with more than " + Attributes.MAX_FIELDS
-                                            + " fields"))
-                            : result);
+            settled = (crowded
+                    ? failed(Wire.failure(
+                            Failure.Code.TOO_LARGE,
+                            "the patch would leave the item with more than " + Attributes.MAX_FIELDS + " fields"))
+                    : result);
+        }
+        if (decision.pending() != null) {
+            drive(decision.pending());
+        } else {
+            finish(requireNonNull(settled));
         }
     }
 
@@ -224,7 +277,12 @@ final class Turn implements GroundCaller.Sender {
         pending = logged;
         proposed = true;
         waitingNanos = home.services.loop().nanos();
-        home.ground.send(stepKey(), logged.change, this);
+        send(logged.change);
+    }
+
+    private void send(Change step) {
+        stepCell = StepService.cellOf(step);
+        home.ground.send(stepKey(), step, this);
     }
 
     @Override
@@ -238,17 +296,21 @@ final class Turn implements GroundCaller.Sender {
         switch (result) {
             case ARRIVED -> {
                 current.arrived = true;
-                departing = true;
                 home.services.counters().count(MOVES_ACROSS_RANGES);
-                home.ground.send(
-                        stepKey(),
-                        current.change.toBuilder()
-                                .clearArrive()
-                                .clearValue()
-                                .clearAttributes()
-                                .clearPatch()
-                                .build(),
-                        this);
+                send(current.change.toBuilder()
+                        .clearArrive()
+                        .clearValue()
+                        .clearAttributes()
+                        .clearPatch()
+                        .build());
+            }
+            case DEPARTED -> {
+                current.arrived = true;
+                send(Change.newBuilder()
+                        .setName(current.change.getName())
+                        .setVersion(current.change.getVersion())
+                        .setDrop(current.change.getDrop())
+                        .build());
             }
             case BELOW_FLOOR -> {
                 home.services.counters().count(FLOOR_REFUSALS);
@@ -258,7 +320,7 @@ final class Turn implements GroundCaller.Sender {
             case DONE -> {
                 current.arrived = true;
                 home.log.done(place());
-                finish(current.result(existed));
+                finish(settled != null ? settled : current.result(existed, shortMove));
             }
             // Only a newer leader can have gone further, and it does so only when this change is done.
             default -> home.end();
@@ -266,8 +328,7 @@ final class Turn implements GroundCaller.Sender {
     }
 
     private Key stepKey() {
-        Change change = requireNonNull(pending).change;
-        return name.groundKey(departing ? change.getOrigin() : StepService.cellOf(change));
+        return name.groundKey(stepCell);
     }
 
     /** A version names one change of its home. */
@@ -339,6 +400,13 @@ final class Turn implements GroundCaller.Sender {
         @SuppressWarnings("ReferenceEquality") // this very question
         public boolean isWaiting() {
             return inspection == this && home.isCurrent();
+        }
+
+        @Override
+        public void recalled(Loan back) {
+            inspection = null;
+            loan = back;
+            recall(key.cell());
         }
 
         @Override

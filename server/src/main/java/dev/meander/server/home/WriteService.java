@@ -42,6 +42,7 @@ public final class WriteService {
     private final Replicas replicas;
     private final GroundCaller ground;
     private final WriteRoom room;
+    private final LocalWriter local;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
 
     public WriteService(Services services, Replicas replicas, StepService steps) {
@@ -49,6 +50,7 @@ public final class WriteService {
         this.replicas = replicas;
         this.room = new WriteRoom(services.settings().get(Setting.WRITES_MAX_PENDING));
         this.ground = new GroundCaller(services, replicas, steps, room);
+        this.local = new LocalWriter(services, replicas, steps, room);
         replicas.onLoaded(() -> List.copyOf(leaders.values()).stream()
                 .filter(HomeLeader::isCurrent)
                 .forEach(HomeLeader::proceed));
@@ -64,21 +66,30 @@ public final class WriteService {
                 continue;
             }
             ItemName name = ItemName.of(write.getName());
+            if (write.getLocal()) {
+                local.submit(name, write, admit(write, outcomes, i));
+                continue;
+            }
             Replica home = replicas.owning(name.homeKey());
             HomeLeader leader = home == null ? null : leaderOf(home);
             if (leader == null) {
                 outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
                 continue;
             }
-            int position = i;
-            int bytes = write.getSerializedSize();
-            room.enter(bytes);
-            leader.submit(new HomeLeader.Request(name, write, result -> {
-                room.leave(bytes);
-                outcomes.set(position, result);
-            }));
+            leader.submit(new HomeLeader.Request(name, write, admit(write, outcomes, i)));
         }
+        local.flush();
         outcomes.countDown();
+    }
+
+    /** The write takes room until it is given its result. */
+    private Consumer<WriteResult> admit(Write write, Outcomes outcomes, int position) {
+        int bytes = write.getSerializedSize();
+        room.enter(bytes);
+        return result -> {
+            room.leave(bytes);
+            outcomes.set(position, result);
+        };
     }
 
     public void tick(long nowNanos) {
@@ -96,6 +107,7 @@ public final class WriteService {
             }
         }
         ground.tick(nowNanos);
+        local.tick(nowNanos);
     }
 
     /** The servers that this one's homes reach only through others. */
@@ -168,7 +180,9 @@ public final class WriteService {
         }
 
         void set(int position, WriteResult result) {
-            services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
+            if (result.getFailure().getCode() != Failure.Code.ASK_HOME) {
+                services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
+            }
             results[position] = result.getFailure().getHintsCount() == 0 ? result : withoutRepeatedHint(result);
             countDown();
         }

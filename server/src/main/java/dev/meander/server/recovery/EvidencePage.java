@@ -7,6 +7,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.ground.Anchor;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.HomeRow;
 import dev.meander.storage.Disk;
@@ -54,6 +55,8 @@ final class EvidencePage implements Disk.RowReader {
         }
         if (RangeKind.of(key) == RangeKind.HOME) {
             addHome(name, HomeRow.decode(ByteBuffer.wrap(value)));
+        } else if (Anchor.isAnchor(name)) {
+            return;
         } else if (!GroundRows.isItem(name)) {
             GroundRows.forEachNote(key, value, this::addNote);
         } else if (homes.contains(Key.home(key.hash()))) {

@@ -9,6 +9,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
+import dev.meander.server.ground.Anchor;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.HomeRow;
 import dev.meander.sim.world.Violation;
@@ -17,8 +18,10 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the disks of a cluster at rest: replicas are identical, homes agree with the ground, and nothing is stray. */
@@ -57,6 +60,8 @@ final class DiskCheck {
         checkOrphans();
         Map<ItemName, Whereabouts> ground = new HashMap<>();
         Map<ItemName, Whereabouts> homes = new HashMap<>();
+        Map<ItemName, Anchor> anchors = new HashMap<>();
+        Set<ItemName> lent = new HashSet<>();
         for (RangeDescriptor range : cluster.ranges(Span.ALL)) {
             List<Machine> holders = cluster.holders(range);
             Machine first = holders.getFirst();
@@ -65,6 +70,14 @@ final class DiskCheck {
             Map<ItemName, Whereabouts> items = home ? homes : ground;
             int before = items.size();
             rows(first, range).forEach((row, content) -> {
+                if (content instanceof HomeRow homeRow && homeRow.lent()) {
+                    lent.add(row.name);
+                } else if (content instanceof ByteString value && Anchor.isAnchor(row.name.bytes())) {
+                    Anchor anchor = Anchor.stored(row.name.bytes(), value.toByteArray());
+                    if (anchors.put(anchor.name(), anchor) != null) {
+                        throw new Violation("stray anchor", anchor.name() + " has two anchors");
+                    }
+                }
                 Whereabouts at = whereabouts(row, content);
                 if (at != null && items.put(row.name, at) != null) {
                     throw new Violation("stray copy", row.name + " is stored twice, once at " + row.key);
@@ -77,6 +90,12 @@ final class DiskCheck {
                         cluster.describe(range) + " counts " + counted + " and holds " + (items.size() - before));
             }
         }
+        anchors.forEach((name, anchor) -> {
+            Whereabouts lending = homes.put(name, new Whereabouts(anchor.cell(), anchor.version(), 0));
+            if (!lent.contains(name) || !new Whereabouts(anchor.keyCell(), anchor.since(), 0).equals(lending)) {
+                throw new Violation("stray anchor", name + " has an anchor that its home does not know");
+            }
+        });
         if (!ground.equals(homes)) {
             throw new Violation(
                     "homes agree with the ground", "ground and homes are " + Maps.difference(ground, homes));
@@ -126,7 +145,10 @@ final class DiskCheck {
                     .filter(receipt -> receipt.version() > forgotten)
                     .toList();
             if (home.exists() || !live.isEmpty()) {
-                rows.put(row, new HomeRow(home.cell(), home.exists() ? home.version() : 0, home.deadline(), live));
+                rows.put(
+                        row,
+                        new HomeRow(
+                                home.cell(), home.exists() ? home.version() : 0, home.deadline(), live, home.lent()));
             }
         });
         return rows;
