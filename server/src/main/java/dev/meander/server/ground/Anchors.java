@@ -71,6 +71,16 @@ final class Anchors {
         rows[gap] = null;
     }
 
+    void sealAll(Changes changes) {
+        for (byte[] row : rows) {
+            if (row != null) {
+                Anchor anchor = new Anchor(row);
+                anchor.seal();
+                save(anchor.name(), anchor, changes);
+            }
+        }
+    }
+
     /** Moves the anchors from this key on into a new table. */
     Anchors splitOff(Key from) {
         Anchors right = new Anchors();

@@ -124,7 +124,9 @@ public final class GroundState implements RangeState {
                 return true;
             }
         }
-        return !command.hasSteps() || command.getSteps().getWritesCount() > 0;
+        return !command.hasSteps()
+                || command.getSteps().getWritesCount() > 0
+                || command.getSteps().getSealAll();
     }
 
     @Override
@@ -144,6 +146,9 @@ public final class GroundState implements RangeState {
         }
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
+        if (command.getSteps().getSealAll()) {
+            anchors.sealAll(changes);
+        }
         List<Change> steps = command.getSteps().getStepsList();
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);

@@ -14,6 +14,7 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.Note;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -56,7 +57,7 @@ final class EvidencePage implements Disk.RowReader {
         if (RangeKind.of(key) == RangeKind.HOME) {
             addHome(name, HomeRow.decode(ByteBuffer.wrap(value)));
         } else if (Anchor.isAnchor(name)) {
-            return;
+            addAnchor(Anchor.stored(name, value));
         } else if (!GroundRows.isItem(name)) {
             GroundRows.forEachNote(key, value, this::addNote);
         } else if (homes.contains(Key.home(key.hash()))) {
@@ -80,6 +81,14 @@ final class EvidencePage implements Disk.RowReader {
             home.setPending(change.toBuilder().clearName().clearValue().clearAttributes());
         }
         add(home);
+    }
+
+    private void addAnchor(Anchor anchor) {
+        if (homes.contains(anchor.name().homeKey())) {
+            add(evidence(Evidence.Kind.ANCHOR, anchor.name().toWire(), anchor.since())
+                    .setCell(anchor.keyCell())
+                    .setAnchored(Place.newBuilder().setCell(anchor.cell()).setVersion(anchor.version())));
+        }
     }
 
     private void addNote(Note note) {

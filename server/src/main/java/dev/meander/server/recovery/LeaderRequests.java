@@ -126,7 +126,7 @@ final class LeaderRequests {
                 reply.accept(Message.newBuilder().setFailure(obstacle != null ? obstacle : wrongKind()));
                 return;
             }
-            StepRequest.Builder steps = StepRequest.newBuilder();
+            StepRequest.Builder steps = request.getSteps().toBuilder().clearSteps();
             request.getSteps().getStepsList().stream()
                     .filter(step -> span.contains(StepService.keyOf(step)))
                     .forEach(steps::addSteps);
@@ -141,8 +141,8 @@ final class LeaderRequests {
                 request.getMend().getRowsList().stream()
                         .filter(row -> span.contains(ItemName.of(row.getName()).homeKey()))
                         .forEach(mend::addRows);
-                // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
-                mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : 0);
+                // Homes and anchors may have lost receipts, so no home can tell an older write from a repeat.
+                mend.setForgotten(mend.getMark());
                 propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)));
             }
         }

@@ -50,6 +50,13 @@ public final class Town {
         return world.chance(spotShare) ? world.pick(spots) : anywhere();
     }
 
+    /** A short way from the point, towards some place of the town. */
+    public Point near(Point point) {
+        S2LatLng moved = new S2LatLng(
+                point.vector().add(place().vector().mul(world.random().nextDouble(0.05))));
+        return new Point(Math.clamp(moved.latDegrees(), -90, 90), Math.clamp(moved.lngDegrees(), -180, 180));
+    }
+
     /** Holds every place of the town. */
     public Area.Circle whole() {
         return new Area.Circle(centre, meters * 1.5);

@@ -42,6 +42,8 @@ public final class Workload {
     private final List<Resident> bouncers = new ArrayList<>();
     private final List<Resident> drifters = new ArrayList<>();
     private final Map<Name, Long> versions = new HashMap<>();
+    private final Map<Name, Point> places = new HashMap<>();
+    private final double creepShare;
     private final int maxPadding;
     private final long restNanos;
     private boolean stopped;
@@ -55,6 +57,7 @@ public final class Workload {
                 .toList();
         this.maxPadding = largeValues ? 60_000 : 100;
         this.restNanos = restNanos;
+        this.creepShare = world.pick(List.of(0.0, 0.7, 0.9));
         populate(new ArrayList<>(), "s", world.between(5, largeValues ? 120 : 250));
         populate(bouncers, "b", world.between(1, 16));
         populate(drifters, "d", world.between(1, 16));
@@ -128,10 +131,18 @@ public final class Workload {
     private Edit move(Resident resident) {
         return new Edit(
                 resident.name,
-                resident.town.place(),
+                nextPlace(resident.name, resident.town),
                 padding(),
                 Condition.NONE,
                 new Details(null, fields(0.8, 0), 0, List.of()));
+    }
+
+    /** In some runs most moves are short, so that they stay in one range and need no home. */
+    private Point nextPlace(Name name, Town town) {
+        Point last = places.get(name);
+        Point next = last != null && world.chance(creepShare) ? town.near(last) : town.place();
+        places.put(name, next);
+        return next;
     }
 
     private Edit bounce() {
@@ -140,7 +151,7 @@ public final class Workload {
     }
 
     private Edit patch(Name name, Town town, Condition condition, long ttlMillis, List<Clause> where) {
-        Point place = world.chance(0.75) ? town.place() : null;
+        Point place = world.chance(0.75) ? nextPlace(name, town) : null;
         Details.Patch patch = new Details.Patch(world.chance(0.7), place != null && world.chance(0.3));
         return new Edit(name, place, padding(), condition, new Details(patch, fields(0.25, 0.2), ttlMillis, where));
     }
@@ -185,7 +196,7 @@ public final class Workload {
                 ? new Edit(name, null, 0, condition, new Details(null, Map.of(), 0, where))
                 : new Edit(
                         name,
-                        world.pick(towns).place(),
+                        nextPlace(name, world.pick(towns)),
                         padding(),
                         condition,
                         new Details(null, fields(0.8, 0), ttlMillis, where));

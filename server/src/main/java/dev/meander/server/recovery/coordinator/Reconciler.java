@@ -95,6 +95,16 @@ final class Reconciler {
 
     /** Every home must be held. {@code mended} is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(BiConsumer<ItemName, Verdict.Harm> mended) {
+        RecoveryRequest.Builder seal =
+                RecoveryRequest.newBuilder().setSteps(StepRequest.newBuilder().setSealAll(true));
+        return session.walk(
+                        Span.GROUND,
+                        rest -> session.askLeader(rest.start(), seal).thenApply(reply -> Wire.key(reply.getNext())))
+                .thenCompose(_ -> mendSealed(mended));
+    }
+
+    /** With the homes held and the anchors sealed, nothing moves while it is read. */
+    private CompletableFuture<Void> mendSealed(BiConsumer<ItemName, Verdict.Harm> mended) {
         return eachPass(homes -> judge(homes).thenCompose(suspects -> {
             List<ByteString> harmed = suspects.stream()
                     .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)

@@ -7,6 +7,7 @@ import dev.meander.server.home.HomeRow;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.Place;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,44 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
      * @param revived the keys whose ranges may have gone back in time
      */
     static Verdict of(List<Evidence> evidence, long homeMark, SpanSet revived) {
+        Evidence home = newest(evidence, Evidence.Kind.HOME);
+        List<Evidence> anchors = evidence.stream()
+                .filter(each -> each.getKind() == Evidence.Kind.ANCHOR)
+                .toList();
+        List<Evidence> rest = new ArrayList<>(evidence);
+        rest.removeAll(anchors);
+        // The anchor that the home's own version made speaks for the home.
+        boolean lent = false;
+        for (Evidence anchor : anchors) {
+            if (home != null && anchor.getVersion() == home.getVersion()) {
+                lent = true;
+                rest.set(
+                        rest.indexOf(home),
+                        home.toBuilder()
+                                .clearPending()
+                                .setCell(anchor.getAnchored().getCell())
+                                .setVersion(anchor.getAnchored().getVersion())
+                                .build());
+            }
+        }
+        Verdict verdict =
+                rest.isEmpty() ? new Verdict(List.of(), null, Harm.NONE, 0) : ofRows(rest, homeMark, revived, false);
+        if (anchors.isEmpty() || (lent && anchors.size() == 1 && !verdict.changesAnything())) {
+            return verdict;
+        }
+        // If anything is amiss, the home takes the item back.
+        verdict = lent ? ofRows(rest, homeMark, revived, true) : verdict;
+        List<Change> steps = new ArrayList<>(verdict.departures);
+        anchors.forEach(anchor -> steps.add(Change.newBuilder()
+                .setName(anchor.getName())
+                .setVersion(anchor.getVersion() + 1)
+                .setDrop(anchor.getCell())
+                .build()));
+        return new Verdict(steps, verdict.row, verdict.harm, verdict.wanted);
+    }
+
+    /** With {@code rewrite}, the home is given its row even if that seems right. */
+    private static Verdict ofRows(List<Evidence> evidence, long homeMark, SpanSet revived, boolean rewrite) {
         ItemName name = ItemName.of(evidence.getFirst().getName());
         Evidence home = newest(evidence, Evidence.Kind.HOME);
         Evidence best = newest(evidence, Evidence.Kind.ITEM);
@@ -86,7 +125,8 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
         Harm harm = winner == null
                 ? deletedSince ? Harm.NONE : Harm.LOST
                 : winner.getVersion() < latest ? Harm.SET_BACK : Harm.NONE;
-        return new Verdict(departures, right ? null : row, harm, winner == null ? deleted : winner.getVersion() + 1);
+        return new Verdict(
+                departures, right && !rewrite ? null : row, harm, winner == null ? deleted : winner.getVersion() + 1);
     }
 
     /** A patch is only part of an item. It needs the rest where it starts, unless it has arrived. */
