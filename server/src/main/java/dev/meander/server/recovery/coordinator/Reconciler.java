@@ -99,7 +99,8 @@ final class Reconciler {
                 RecoveryRequest.newBuilder().setSteps(StepRequest.newBuilder().setSealAll(true));
         return session.walk(
                         Span.GROUND,
-                        rest -> session.askLeader(rest.start(), seal).thenApply(reply -> Wire.key(reply.getNext())))
+                        rest -> session.askLeader(rest.start(), seal.clone())
+                                .thenApply(reply -> Wire.key(reply.getNext())))
                 .thenCompose(_ -> mendSealed(mended));
     }
 
