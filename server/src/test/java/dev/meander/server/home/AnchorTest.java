@@ -62,6 +62,17 @@ class AnchorTest {
     }
 
     @Test
+    void anArrivalWhoseOldCopyIsElsewhereMakesNoAnchor() {
+        atHome(put(1, 300, 2).build());
+        Key border = new Key(Math.max(cell(2), cell(60)), 0);
+        GroundState right = (GroundState) ground.splitOff(border, new Changes());
+        ground = cell(60) == border.cell() ? right : ground;
+        atHome(put(1, 400, 60).setLend(true).build());
+
+        assertThat(local(put(1, 500, 60).build()).getFailure().getCode()).isEqualTo(Code.ASK_HOME);
+    }
+
+    @Test
     void onlyHomesDelete() {
         assertThat(local(put(1, 300, 2).setDelete(true).build()).getFailure().getCode())
                 .isEqualTo(Code.ASK_HOME);
