@@ -75,11 +75,15 @@ final class SetAsideSearch implements Disk.RowReader {
     private void addLog(ReplicaRecord record) {
         for (Command command : new Tail(record, _ -> null).commands()) {
             command.getSteps().getStepsList().stream()
-                    // A patch has only part of an item, and a check none of it.
-                    .filter(step -> step.getArrive() && !step.hasPatch() && !step.hasCheck())
+                    // A patch has only part of an item, and a check or a recall none of it.
+                    .filter(step -> step.getArrive() && !step.hasPatch() && !step.hasCheck() && !step.getRecall())
                     .filter(step -> names.contains(step.getName()))
-                    .forEach(step ->
-                            add(step.toBuilder().clearOrigin().clearFresh().build()));
+                    .forEach(step -> add(step.toBuilder()
+                            .clearOrigin()
+                            .clearFresh()
+                            .clearLend()
+                            .clearDrop()
+                            .build()));
         }
     }
 
