@@ -20,6 +20,18 @@ final class Writer implements Lanes.Owner {
     private static final long TICK_NANOS = 25_000_000;
     private static final long PING_POLL_NANOS = 500_000;
 
+    private static final java.util.concurrent.atomic.AtomicLongArray TALLY = new java.util.concurrent.atomic.AtomicLongArray(3);
+    static {
+        Thread thread = new Thread(() -> {
+            while (true) {
+                java.util.concurrent.locks.LockSupport.parkNanos(4_000_000_000L);
+                long hits = TALLY.getAndSet(0, 0), misses = TALLY.getAndSet(1, 0), home = TALLY.getAndSet(2, 0);
+                if (hits + home > 0) System.err.println("tally " + 100 * hits / (hits + home) + "/" + 100 * misses / (hits + home));
+            }
+        });
+        thread.setDaemon(true);
+        thread.start();
+    }
     private final Cluster cluster;
     private final ClientOptions options;
     private final WriteOrder order;
@@ -211,6 +223,7 @@ final class Writer implements Lanes.Owner {
 
     private void attempted(PendingWrite pending, Peer peer, WriteResult result) {
         flushSoon();
+        TALLY.incrementAndGet(pending.groundKey == null ? 2 : result.hasFailure() ? 1 : 0);
         if (pending.scout) {
             lanes.scouted(pending, result);
         }
