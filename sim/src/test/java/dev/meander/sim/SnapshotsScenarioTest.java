@@ -85,6 +85,7 @@ class SnapshotsScenarioTest {
         world.runFor(6 * SECONDS);
         assertThat(acknowledged).as("moves before the recovery").isEmpty();
         assertThat(cluster.running()).noneMatch(machine -> machine.host().confirmed());
+        assertThat(stage.problems()).anyMatch(problem -> problem.contains("old copies"));
         new Operator(cluster).recover();
         world.runFor(3 * SECONDS);
         running = false;

@@ -132,16 +132,22 @@ final class Problems {
     private void addDiskProblems() {
         List<String> waiting = new ArrayList<>();
         List<String> outdated = new ArrayList<>();
+        List<String> restored = new ArrayList<>();
         Set<String> awaited = new TreeSet<>();
         disks.forEach((node, disk) -> {
-            disk.getAwaitedList().forEach(peer -> awaited.add(nameOf(peer)));
             if (disk.getVerdict() == DiskState.Verdict.OUTDATED) {
                 outdated.add(nameOf(node));
+            } else if (disk.getAmongOldCopies()) {
+                restored.add(nameOf(node));
             } else if (disk.getAwaitedCount() > 0) {
+                disk.getAwaitedList().forEach(peer -> awaited.add(nameOf(peer)));
                 waiting.add(nameOf(node));
             }
         });
-        outdated.forEach(awaited::remove);
+        add(
+                restored,
+                "Servers whose disks may be old copies, as those of several peers are",
+                "Start every server, and run `meander recover`.");
         add(waiting, "Servers that wait for a peer to confirm that their disks are not old copies", bringBack(awaited));
         add(
                 outdated,

@@ -143,7 +143,7 @@ public final class Replicas {
         if (state.getVerdict() == DiskState.Verdict.OUTDATED) {
             return "the disk of " + name + " is an old copy";
         }
-        if (rollback.isAmongOldCopies()) {
+        if (state.getAmongOldCopies()) {
             return name + " may have been restored from a copy, as several of its peers were; run `meander recover`";
         }
         return name + " waits for "

@@ -74,6 +74,7 @@ public final class RollbackDetector {
     /** The nodes whose last batch came from an old copy of their disk. */
     private final Set<Long> oldCopies = new HashSet<>();
 
+    /** It waits because several peers have gone back in time, and nobody can tell that it has not. */
     private boolean amongOldCopies;
 
     private Verdict verdict;
@@ -125,11 +126,6 @@ public final class RollbackDetector {
         return verdict == Verdict.OUTDATED || (verdict == Verdict.WAITING && !patient);
     }
 
-    /** Whether it waits because several peers have gone back in time, and nobody can tell that it has not. */
-    public boolean isAmongOldCopies() {
-        return amongOldCopies;
-    }
-
     /** Whether that node ran throughout and has vouched, so that it knew of every sync that it had been told of. */
     public boolean vouchedFirstHandBy(long node) {
         Testimony testimony = testimonies.get(node);
@@ -165,7 +161,10 @@ public final class RollbackDetector {
 
     public DiskState state() {
         DiskState.Builder state = DiskState.newBuilder().setVerdict(verdict);
-        return (verdict == Verdict.WAITING && !patient ? state.addAllAwaited(unheard) : state).build();
+        return (verdict == Verdict.WAITING && !patient
+                        ? state.addAllAwaited(unheard).setAmongOldCopies(amongOldCopies)
+                        : state)
+                .build();
     }
 
     /** Fills in every batch that leaves. */

@@ -151,7 +151,7 @@ class RollbackDetectorTest {
                         DiskState.Verdict.WAITING,
                         DiskState.Verdict.OUTDATED,
                         DiskState.Verdict.OUTDATED);
-        assertThat(newest.detector.isAmongOldCopies()).isTrue();
+        assertThat(newest.detector.state().getAmongOldCopies()).isTrue();
         assertThat(newest.detector.state().getAwaitedList()).containsExactly(2L, 3L);
     }
 
