@@ -92,7 +92,7 @@ final class HomeRows {
 
     /** Rows and receipts up to this version may leave memory. */
     long clean() {
-        return reads.isEmpty() ? durable : reads.firstEntry().getElement();
+        return reads.isEmpty() ? durable : reads.elementSet().first();
     }
 
     /** Each must be ended with {@link #endRead}, after its rows have been offered. */
