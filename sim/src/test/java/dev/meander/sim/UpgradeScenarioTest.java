@@ -275,7 +275,7 @@ class UpgradeScenarioTest {
 
     /** The version reached, or why not. */
     private String upgrade() {
-        for (; ; world.runFor(250 * MILLIS)) {
+        for (long end = world.now() + 20 * SECONDS; world.now() < end; world.runFor(250 * MILLIS)) {
             CompletableFuture<ControlReply> reply = client.client.control(Rollout.UPGRADE);
             cluster.await("a reply", 11, reply::isDone);
             if (reply.isCompletedExceptionally()) {
@@ -285,6 +285,7 @@ class UpgradeScenarioTest {
                 return "version " + reply.join().getUpgrade().getVersion();
             }
         }
+        throw new AssertionError("the upgrade neither ends nor fails");
     }
 
     private ClusterStatus status() {
