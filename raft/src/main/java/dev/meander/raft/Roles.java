@@ -67,7 +67,8 @@ final class Roles {
         if (leading != null) {
             leading.heard(replica, ticksAgo);
         } else if (replica == leader()) {
-            loyalTicks = Math.max(0, electionTicks - ticksAgo);
+            // A candidate may have lost touch with the leader before this voter did, and its lease is running out.
+            loyalTicks = Math.max(0, electionTicks - 1 - ticksAgo);
             ticksToCampaign = timeoutTicks - ticksAgo;
         }
     }

@@ -91,10 +91,14 @@ class GoodputScenarioTest {
         assertThat(victim.ranges()).noneMatch(local -> local.leading());
 
         mend.run();
-        offer(capacity / 2, 12);
+        offer(capacity / 2, 3);
+        stage.cluster.await(
+                "its leases",
+                12,
+                () -> victim.node().groundReplicas().stream()
+                        .allMatch(replica -> replica.mayAnswer(victim.loop().nanos())));
+        offer(capacity / 2, 2);
         assertThat(errors).isEmpty();
-        assertThat(victim.node().groundReplicas())
-                .allMatch(replica -> replica.mayAnswer(victim.loop().nanos()));
         end();
     }
 
