@@ -556,6 +556,16 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public long noteBytes() {
+        return notes.memoryBytes();
+    }
+
+    @Override
+    public void beginSplit(List<Key> cuts, Changes changes) {
+        notes.divide(cuts, changes);
+    }
+
+    @Override
     public RangeState splitOff(Key from, Changes changes) {
         GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
         boolean resident = stocktake == null || !stocktake.hasPart(from);

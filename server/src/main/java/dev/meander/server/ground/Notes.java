@@ -1,5 +1,7 @@
 package dev.meander.server.ground;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.ground.NoteSeries.Position;
@@ -7,6 +9,7 @@ import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Note;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Notes {
     /** In key order. The first is the range's own, and the only one that may be empty. */
     private final List<NoteSeries> series = new ArrayList<>(1);
+
+    /** In the middle of a split: each series holds the notes of one part, and may be empty. */
+    private boolean divided;
 
     Notes(Key start) {
         series.add(new NoteSeries(start));
@@ -84,21 +90,33 @@ final class Notes {
         return highest;
     }
 
-    Notes splitOff(Key from, Changes changes) {
+    /** Sorts the notes into the parts of a split, in one pass. Each cut must then be split off, the highest first. */
+    void divide(List<Key> cuts, Changes changes) {
         List<Position> all = new ArrayList<>();
         series.forEach(each -> all.addAll(each.dissolve(changes)));
         if (series.size() > 1) {
             all.sort(Comparator.comparingLong(Position::number));
         }
-        NoteSeries lower = new NoteSeries(series.getFirst().key);
+        Key start = series.getFirst().key;
         series.clear();
-        series.add(lower);
-        Notes right = new Notes(from);
+        series.add(new NoteSeries(start));
+        cuts.forEach(cut -> series.add(new NoteSeries(cut)));
         for (Position note : all) {
-            (note.page().origin(note.end()).isBefore(from) ? lower : right.series.getFirst()).copy(note);
+            int found = Collections.binarySearch(cuts, note.page().origin(note.end()));
+            series.get(found >= 0 ? found + 1 : -found - 1).copy(note);
         }
-        save(changes);
-        right.save(changes);
+        series.forEach(each -> each.save(changes));
+        divided = true;
+    }
+
+    Notes splitOff(Key from, Changes changes) {
+        if (!divided) {
+            divide(List.of(from), changes);
+        }
+        checkState(series.getLast().key.equals(from), "the notes were divided elsewhere");
+        Notes right = new Notes(from);
+        right.series.set(0, series.removeLast());
+        divided = series.size() > 1;
         return right;
     }
 

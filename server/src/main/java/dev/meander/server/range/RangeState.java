@@ -138,6 +138,14 @@ public interface RangeState {
     @Nullable
     Object apply(Command command, Changes changes);
 
+    /** The memory that its notes take, all of which a split has to copy. */
+    default long noteBytes() {
+        return 0;
+    }
+
+    /** Says that these keys, which rise, are about to be split off, the highest first. */
+    default void beginSplit(List<Key> cuts, Changes changes) {}
+
     /** Must be resident or prepared. Moves the keys from {@code from} on into a new state. */
     RangeState splitOff(Key from, Changes changes);
 

@@ -59,6 +59,13 @@ final class Reshaping {
         parent.lease.readMicros.restart(services.loop().nanos());
         // A crowd's writes cost their leader most, so its pieces start out led by all who are known to be alive.
         List<Long> leaders = parent.state().items() > 0 ? parent.descriptor().getReadersList() : List.of();
+        parent.state()
+                .beginSplit(
+                        parts.stream()
+                                .skip(1)
+                                .map(part -> Wire.span(part).start())
+                                .toList(),
+                        persistence.changes());
         for (int i = parts.size() - 1; i > 0; i--) {
             RangeDescriptor part = parts.get(i);
             boolean campaign = leaders.size() > 1 ? leaders.get(i % leaders.size()) == parent.self() : leading;

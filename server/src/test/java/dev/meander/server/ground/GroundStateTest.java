@@ -182,6 +182,29 @@ class GroundStateTest {
         }
     }
 
+    @Test
+    void aSplitIntoManyPartsWritesEachNoteOnce() {
+        step(ground, arrive(1, 10));
+        for (int version = 2; version < 1000; version += 2) {
+            step(ground, arrive(version, 100).setOrigin(WEST));
+            step(ground, arrive(version + 1, 10).setOrigin(EAST));
+        }
+        List<Key> cuts =
+                LongStream.range(0, 15).mapToObj(i -> new Key(EAST + 2 * i, 0)).toList();
+        long noteBytes = ground.noteBytes();
+        Changes changes = new Changes();
+
+        ground.beginSplit(cuts, changes);
+        List<GroundState> parts = cuts.reversed().stream()
+                .map(cut -> (GroundState) ground.splitOff(cut, changes))
+                .toList();
+
+        assertThat(changes.bytes()).isBetween(noteBytes, noteBytes * 11 / 10);
+        assertThat(notesSince(0)).hasSize(499).allMatch(version -> version % 2 == 0);
+        assertThat(parts.getLast().noteBytes()).isEqualTo(noteBytes / 2);
+        assertThat(parts.getLast().fetch(EAST, BIKE, 1).getNote().getVersion()).isEqualTo(999);
+    }
+
     private Change.Builder forwarded(Change.Builder patch) {
         Command command = Command.newBuilder()
                 .setSteps(StepRequest.newBuilder().addSteps(patch))
