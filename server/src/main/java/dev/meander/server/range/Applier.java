@@ -53,10 +53,7 @@ final class Applier {
             }
             Leadership leadership = replica.leadership().orElse(null);
             LogEntry entry = raft.entry(applied + 1);
-            Command command = leadership == null ? null : leadership.proposed(applied + 1);
-            if (command == null) {
-                command = Commands.of(entry);
-            }
+            Command command = commandAt(applied + 1);
             if (changesRows(command) && (!memory.prepare(replica, command, nowNanos) || store.isBacklogged())) {
                 return;
             }
@@ -74,6 +71,12 @@ final class Applier {
         }
         replica.use(nowNanos);
         return new Writes();
+    }
+
+    private Command commandAt(long index) {
+        Leadership leadership = replica.leadership().orElse(null);
+        Command proposed = leadership == null ? null : leadership.proposed(index);
+        return proposed == null ? Commands.of(raft.entry(index)) : proposed;
     }
 
     private boolean mayApply() {
@@ -136,7 +139,7 @@ final class Applier {
             long bytes = 0;
             for (long index = applied + 1; index <= raft.commit() && bytes < MAX_JOB_BYTES; index++) {
                 LogEntry entry = raft.entry(index);
-                Command command = Commands.of(entry);
+                Command command = commandAt(index);
                 if (!command.hasSteps() && !command.hasHome()) {
                     return;
                 }

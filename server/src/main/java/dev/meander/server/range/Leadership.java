@@ -42,8 +42,12 @@ public final class Leadership {
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
 
+    /** Some 40,000 notes. */
+    private static final long MAX_MERGED_NOTE_BYTES = 4 << 20;
+
     private static final class Proposal {
         final long index;
+        final long nanos;
         final Command command;
         final Consumer<@Nullable Object> complete;
         final Runnable lost;
@@ -51,8 +55,9 @@ public final class Leadership {
         @Nullable
         Object result;
 
-        Proposal(long index, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+        Proposal(long index, long nanos, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
             this.index = index;
+            this.nanos = nanos;
             this.command = command;
             this.complete = complete;
             this.lost = lost;
@@ -65,6 +70,7 @@ public final class Leadership {
     final LeaseGrantor grantor;
 
     private final Replica replica;
+    private final ReplicaHost host;
     private final Raft raft;
     private final Services services;
     private final Peers peers;
@@ -92,6 +98,7 @@ public final class Leadership {
 
     Leadership(Replica replica, ReplicaHost.Parts parts, long electedNanos) {
         this.replica = replica;
+        this.host = parts.host();
         this.raft = replica.raft();
         this.beganNanos = electedNanos;
         this.services = parts.services();
@@ -139,7 +146,7 @@ public final class Leadership {
     public boolean propose(Command command, Consumer<@Nullable Object> complete, Runnable lost) {
         long index = raft.propose(command.toByteString());
         if (index != 0) {
-            unapplied.add(new Proposal(index, command, complete, lost));
+            unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             batcher.proposed();
             replica.wake();
@@ -168,13 +175,19 @@ public final class Leadership {
         switch (order.getActionCase()) {
             case MOVE -> take(reconfigurer.beginMove(order.getMove()));
             case SPLIT -> split(keysFor(order.getSplit()));
-            case MERGE -> take(reconfigurer.beginMerge(order.getMerge()));
+            case MERGE -> take(hasManyNotes(order.getMerge()) ? Step.WAIT : reconfigurer.beginMerge(order.getMerge()));
             case LEAD -> {
                 orderedSuccessor = OptionalLong.of(order.getLead());
                 handOverIfOrdered(services.loop().nanos());
             }
             case ACTION_NOT_SET -> {}
         }
+    }
+
+    /** A crowd that has left may return, and splitting its ground again would copy all its notes in one task. */
+    private boolean hasManyNotes(long rightId) {
+        Replica right = host.neighbour(rightId);
+        return right != null && replica.state().noteBytes() + right.state().noteBytes() > MAX_MERGED_NOTE_BYTES;
     }
 
     private void handOverIfOrdered(long nowNanos) {
@@ -330,7 +343,7 @@ public final class Leadership {
         long complete = grantor.complete();
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
-            batcher.settled(1);
+            batcher.completed(nowNanos - proposal.nanos);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -385,8 +398,12 @@ public final class Leadership {
     /** The command at this index if it was proposed here, which saves parsing it again. */
     @Nullable
     Command proposed(long index) {
-        Proposal next = unapplied.peek();
-        return next != null && next.index == index ? next.command : null;
+        for (Proposal next : unapplied) {
+            if (next.index >= index) {
+                return next.index == index ? next.command : null;
+            }
+        }
+        return null;
     }
 
     void applied(long index, @Nullable Object result) {
@@ -399,7 +416,7 @@ public final class Leadership {
     }
 
     void end() {
-        batcher.settled(incomplete.size() + unapplied.size());
+        batcher.lost(incomplete.size() + unapplied.size());
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());

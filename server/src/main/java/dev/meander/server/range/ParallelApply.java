@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * lock, and a checkpoint is still a cut between two tasks.
  */
 final class ParallelApply {
-    /** Some thirty writes, which take about as long to apply as another thread takes to wake. */
-    private static final long BYTES_PER_THREAD = 6 << 10;
+    /** Some hundred writes. With fewer, waking a thread and waiting for it cost far more than the loop is spared. */
+    private static final long BYTES_PER_THREAD = 24 << 10;
 
     /** One range's next entries. */
     interface Job {

@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.Median;
 import dev.meander.server.base.VersionClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +14,21 @@ import java.util.concurrent.Executor;
  * <p>While writes overlap, leaders propose only at multiples of a period on the version clock, which all servers share.
  * A range then logs one entry a period, and a server's entries, its peers' and their replies travel in a few large
  * batches with no further waiting. A lone writer never waits.
+ *
+ * <p>Where entries take many periods to complete, a longer period adds little to the wait, and saves the work that is
+ * done for each entry, however small. It grows by doubling, so servers that differ on it still meet.
  */
 public final class ProposalBatcher {
     private static final double FADE_NANOS = 32e6;
     /** One overlap every 4 ms. With fewer, waiting would gather nothing. */
     private static final double CROWDED_OVERLAPS = 8;
 
+    /** A period is at most this part of the time that an entry takes. */
+    private static final int PERIODS_PER_ENTRY = 3;
+
+    private static final int MAX_STRETCH = 4;
+
+    private final Median completion = new Median();
     private final Loop loop;
     private final VersionClock clock;
     private final Executor round;
@@ -48,7 +58,9 @@ public final class ProposalBatcher {
             return;
         }
         if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
-            long waitMicros = periodMicros - Math.floorMod(clock.now(), periodMicros);
+            long stretch = completion.nanos() / (PERIODS_PER_ENTRY * 1000 * periodMicros);
+            long period = periodMicros * Integer.highestOneBit(Math.clamp(stretch, 1, MAX_STRETCH));
+            long waitMicros = period - Math.floorMod(clock.now(), period);
             loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));
         } else {
             round.execute(this::runWaiting);
@@ -59,8 +71,12 @@ public final class ProposalBatcher {
         openProposals++;
     }
 
-    /** So many proposals are complete or lost. */
-    void settled(int proposals) {
+    void completed(long tookNanos) {
+        openProposals--;
+        completion.add(tookNanos);
+    }
+
+    void lost(int proposals) {
         openProposals -= proposals;
     }
 

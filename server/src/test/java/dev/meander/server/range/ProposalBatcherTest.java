@@ -41,6 +41,14 @@ class ProposalBatcherTest {
     }
 
     @Test
+    void entriesThatTakeLongStretchThePeriodFourfoldAtMost() {
+        write(5000, 110, 100_000);
+
+        assertThat(moments.subList(3000, 5000)).allMatch(micros -> micros % 8000 == 0);
+        assertThat(waits).allMatch(micros -> micros <= 8000);
+    }
+
+    @Test
     void theWriterWhoOutlastsACrowdStopsWaiting() {
         write(1000, 110, 1000);
         write(100, 3000, 100);
@@ -64,7 +72,7 @@ class ProposalBatcherTest {
                     waits.add(clock.now() - added);
                     moments.add(clock.now());
                     batcher.proposed();
-                    host.schedule(openMicros * 1000, () -> batcher.settled(1));
+                    host.schedule(openMicros * 1000, () -> batcher.completed(openMicros * 1000));
                 });
             });
         }
