@@ -1,0 +1,61 @@
+# Mixing releases
+
+Three releases in a row had needed every process stopped at once. Relaxing the frame's version check would have been worse: Protocol
+Buffers pass over unknown fields, so an old server would have answered a filtered search unfiltered, and applied a new log command as nothing.
+
+## Where the cluster version lives
+
+| Option | Verdict |
+|---|---|
+| In the control range's log, and adopted by each range with an entry of its own | Not built. It needs an entry in every idle range and rules for splits, merges, snapshots and a recovered control range, and it does not cover messages outside a log. |
+| In the control range, and told in replies to reports | Not built. A server could get a new message from a peer before it got the news. |
+| Carried by every message, log batch and checkpoint, like a Lamport clock | Chosen. Whatever holds something new also says so, and the reader looks at that first. It costs 3 bytes a message. |
+
+The number only rises and only permits, so it needs no consensus: the control range's leader checks that every server has the version and
+raises its own. A crash that forgets the rise is harmless, as nothing new is then on that disk. `upgrade` returns when every server reports a checkpoint with it.
+
+The leader uses only reports made after the request. With the last known ones, a server that had just been stopped in order to go back would
+have counted as new. A report that is long on its way can still do that; the old build then stops at its first message.
+
+The switch is the operator's and not automatic, since it ends the way back.
+
+## Finding unknown fields
+
+| Option | Verdict |
+|---|---|
+| A list of needed features in each request | Not built. It is right only if every future author remembers it. |
+| A written-out walk of each request and command | Not built. It goes stale with each new submessage. |
+| Reflection on every message | Kept for naming the field, once one is suspected. |
+| Parse while dropping unknown fields, and compare the message's size with the input's | Chosen. Any depth, nothing to keep up. |
+
+CPU time of a parse, best of 12 rounds of 200,000: a query of three spans 193 ns before and 219 after; a home's entry of ten writes 747 and 833.
+A query costs a server some 50,000 ns. An unknown *value* of an enum is not found this way, so a new one needs a new version like any field.
+
+## What the first roll showed
+
+`status --wait` passed 0.7 s before the restarted server called itself ready, and later passed for a server that one of its peers had never heard
+from. It asked only for a confirmed disk. The next stop then left ranges whose majority needed a replica that was behind. A server now says
+that it is catching up until each of its replicas has been level with its leader once and is a reader again (`CatchUp`). `/readyz` waits for the same, so
+the StatefulSet can roll by itself. It is a notice and not a problem, because every start has it for a second or two.
+
+Differing settings and a single zone are notices for a like reason: as problems they would have stopped the very roll that changes a setting.
+
+I had expected a hand-over to take one lease time. In the simulator, with leases of 2 s, 36 stops took 2.2 to 4.5 s, presumably because a new leader
+counts a reader's lease afresh. Writes flow meanwhile (none of them took 0.5 s), so it was left alone.
+
+## Runs of `check/roll/run`
+
+Four servers with TLS and 5,000 operations a second, on a 32-core machine that other work kept at a load of 20 to 120. No answer was wrong in any.
+
+| Run | Result |
+|---|---|
+| 1, before `CatchUp`, all processes in one scheduling group | Two rolls without a failure. In the third the load reached 92, servers ran for a tenth of the time, and calls failed in most seconds. |
+| 2 | Two rolls without a failure. In the third, 4 of 399,000 calls were refused as overloaded; query p99 was 230 ms before the first stop. |
+| 3 and 4 | No failure in six rolls and the switch, 2.8 million calls in each run. But 2 and 317 calls failed in the opening stretch, which restarts nothing and has cold JVMs. |
+
+With the same patch applied, 320 simulator seeds passed, 17 of them with a switch among their faults.
+
+## Credentials
+
+The authority's key is never kept, so a new certificate means a new authority, and three rolls: trust both, show the new, drop the old. Reading
+the folder again on a signal would save the restarts, but open links would outlive the credentials that they were admitted with. Not built.
