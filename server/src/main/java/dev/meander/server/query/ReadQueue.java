@@ -47,12 +47,8 @@ public final class ReadQueue {
     private static final long BURST_NANOS = 500_000_000;
 
     /** The longest wait in a lane that holds more than a burst. */
-    private static final long TARGET_NANOS = 25_000_000;
+    private static final long TARGET_NANOS = 50_000_000;
 
-    /** No large answer is begun while a page has waited this long. */
-    private static final long LATE_PAGE_NANOS = 50_000_000;
-
-    private static final long EXPIRY_NANOS = 100_000_000;
     private static final int MAX_WAITING = 20_000;
 
     /** First come, first served. It exists only while reads wait in it. */
@@ -152,7 +148,7 @@ public final class ReadQueue {
     boolean hasRoomForLargeAnswer(long nowNanos) {
         Lane pages = lanes.get(PAGES);
         return nowNanos - shedNanos > BURST_NANOS
-                && (pages == null || nowNanos - pages.reads.element().queuedNanos() < LATE_PAGE_NANOS);
+                && (pages == null || nowNanos - pages.reads.element().queuedNanos() < TARGET_NANOS);
     }
 
     Message.Builder refusal(String rule) {
@@ -194,7 +190,7 @@ public final class ReadQueue {
     private void expireSoon() {
         if (!expiryScheduled && !reading.isEmpty()) {
             expiryScheduled = true;
-            loop.schedule(EXPIRY_NANOS, () -> {
+            loop.schedule(TARGET_NANOS, () -> {
                 expiryScheduled = false;
                 long now = loop.nanos();
                 reading.values().stream()

@@ -57,19 +57,19 @@ class ReadQueueTest {
         assertThat(host.refusals).as("of a burst of 490 ms").isZero();
         assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
 
-        submit(200);
+        submit(400);
         for (long end = host.now + 600_000_000; host.now < end; ) {
             int before = events.size();
             host.deferred.remove().run();
             submit(events.size() - before);
         }
-        assertThat(host.refusals).as("while 20 ms stand").isZero();
+        assertThat(host.refusals).as("while 40 ms stand").isZero();
 
-        submit(550);
+        submit(600);
         host.pass();
-        assertThat(host.refusals).as("once 75 ms stand").isBetween(490, 510);
+        assertThat(host.refusals).as("once 100 ms stand").isBetween(490, 510);
 
-        submit(750);
+        submit(1000);
         host.pass();
         assertThat(host.refusals)
                 .as("and again in a lane that refusals emptied")
