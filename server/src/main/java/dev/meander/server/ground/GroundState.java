@@ -605,6 +605,7 @@ public final class GroundState implements RangeState {
                 left.index(),
                 left.notes.mergedWith(right.notes),
                 Math.max(left.newcomers.newestSeen(), right.newcomers.newestSeen()));
+        pages.changedWhole(Math.max(left.pages.changedIn(), right.pages.changedIn()));
         completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);
     }
 

@@ -9,7 +9,9 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
+import dev.meander.server.range.RangeState;
 import dev.meander.server.range.RangeState.Shortage;
+import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
@@ -83,6 +85,38 @@ class PagesTest {
             cold.state.partAt(busy);
         }
         assertThat(cold.state.memoryBytes()).isBetween(1L, all / 20);
+    }
+
+    /** A search of some layers trusts the disk's index for absent keys, so it would miss the item. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void aChangeStaysDirtyThroughAMerge(int place) {
+        cold.checkpoint();
+        GroundState right = (GroundState) cold.state.splitOff(new Key(Math.max(cell(0), cell(7)), 0), new Changes());
+        Change step = Change.newBuilder()
+                .setName(name(0).toWire())
+                .setVersion(1)
+                .setArrive(true)
+                .setLat(place)
+                .setCell(cell(place))
+                .build();
+        Changes next = new Changes();
+        next.setNumber(cold.durable + 1);
+        for (GroundState half : List.of(cold.state, right)) {
+            half.apply(
+                    Command.newBuilder()
+                            .setSteps(StepRequest.newBuilder().addSteps(step))
+                            .build(),
+                    next);
+        }
+        GroundState merged =
+                new GroundState(Span.GROUND, RangeState.merged(cold.state.meta(), right.meta()), new Counters());
+        merged.takeOver(cold.state, right);
+
+        assertThat(merged.shed(Integer.MAX_VALUE, new Shortage(cold.durable, true, false, 1000, LATER)))
+                .isEqualTo(1);
+        assertThat(merged.isStoredBy(cold.durable)).isFalse();
+        assertThat(merged.isStoredBy(cold.durable + 1)).isTrue();
     }
 
     private void disturb() {
