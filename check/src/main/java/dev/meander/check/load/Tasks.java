@@ -1,6 +1,7 @@
 package dev.meander.check.load;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collection;
@@ -50,6 +51,8 @@ public final class Tasks {
                     .<Future<?>>map(input -> threads.submit(() -> task.accept(input)))
                     .toList();
             running.forEach(Futures::getUnchecked);
+        } catch (UncheckedExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
 }
