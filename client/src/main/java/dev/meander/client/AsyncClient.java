@@ -18,9 +18,9 @@ import dev.meander.client.internal.read.Searches;
 import dev.meander.client.internal.write.Layout;
 import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
-import dev.meander.geo.Geo;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
@@ -152,13 +152,25 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
-    /** Whether any item of these layers (none means all) has fields or expires. It needs all ground, and reads little of it. */
+    /** Whether any item of these layers (none means all) has fields or expires. If none does, the servers read all the ground. */
     public CompletableFuture<Boolean> anyHasFields(Collection<String> layers) {
-        return checked(() -> count(Search.circle(0, 0, Geo.MAX_DISTANCE_METERS)
-                        .layers(layers)
-                        .withAnyAttribute()
-                        .nearest(1)))
-                .thenApply(count -> count > 0);
+        CompletableFuture<Boolean> found = new CompletableFuture<>();
+        seekFields(export(layers, 0, 1, Filter.ANY_ATTRIBUTE), found);
+        return found;
+    }
+
+    private static void seekFields(Pages<List<Item>> pages, CompletableFuture<Boolean> found) {
+        CompletableFuture<?> unused = pages.next().whenComplete((page, error) -> {
+            if (error != null) {
+                found.completeExceptionally(error);
+            } else if (page.isEmpty()
+                    || page.get().stream().anyMatch(item -> !item.fields().isEmpty() || item.timeLeft() != null)) {
+                pages.close();
+                found.complete(page.isPresent());
+            } else {
+                seekFields(pages, found);
+            }
+        });
     }
 
     /** Each layer that has items, and how many, as {@link #count(String)} gives it. */
@@ -186,6 +198,10 @@ public final class AsyncClient implements AutoCloseable {
      * read at different times and by different clients.
      */
     public Pages<List<Item>> export(Collection<String> layers, int slice, int slices) {
+        return export(layers, slice, slices, Filter.ALL);
+    }
+
+    private Pages<List<Item>> export(Collection<String> layers, int slice, int slices, Filter sieve) {
         Set<String> wanted = Set.copyOf(layers);
         return pages((scope, pages) -> {
             Span homes;
@@ -196,7 +212,7 @@ public final class AsyncClient implements AutoCloseable {
                 scope.fail(e);
                 return;
             }
-            new Export(scope, wanted, homes, pages).start();
+            new Export(scope, wanted, homes, sieve, pages).start();
         });
     }
 

@@ -130,10 +130,6 @@ public final class Search {
         return new Search(spec.withoutFields());
     }
 
-    Search withAnyAttribute() {
-        return where(Filter.ANY_ATTRIBUTE);
-    }
-
     @Override
     public String toString() {
         return spec.toString();

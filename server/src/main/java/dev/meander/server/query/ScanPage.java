@@ -3,8 +3,10 @@ package dev.meander.server.query;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RowPage;
+import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.storage.Disk;
@@ -24,6 +26,7 @@ final class ScanPage implements Disk.RowReader {
     private final byte[] after;
     private final Span homes;
     private final Set<String> layers;
+    private final Filter where;
     private final RowPage page;
     private long unreadBytes;
     private Key lastKey;
@@ -36,6 +39,7 @@ final class ScanPage implements Disk.RowReader {
         this.after = request.getAfter().toByteArray();
         this.homes = Wire.span(request.getHomes());
         this.layers = Set.copyOf(request.getLayersList());
+        this.where = Filter.of(request.getWhere());
         this.page = new RowPage(bytes);
         this.unreadBytes = (long) MAX_READ_PAGES * bytes;
         this.lastKey = span.start();
@@ -50,7 +54,9 @@ final class ScanPage implements Disk.RowReader {
         lastKey = key;
         lastName = name;
         unreadBytes -= name.length + value.length;
-        if (homes.contains(Key.home(key.hash())) && (layers.isEmpty() || layers.contains(new ItemName(name).layer()))) {
+        if (homes.contains(Key.home(key.hash()))
+                && (layers.isEmpty() || layers.contains(new ItemName(name).layer()))
+                && where.matches(value, Rows.attributesAt(value), value.length)) {
             page.add(name, value);
         }
     }

@@ -3,6 +3,7 @@ package dev.meander.server.query;
 import static dev.meander.server.base.Counters.Event.SCANS;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Services;
@@ -40,8 +41,16 @@ public final class ScanService {
 
     /** On the loop. */
     public void handle(ScanRequest request, Arrival arrival, Consumer<Message.Builder> reply) {
+        try {
+            Filter.of(request.getWhere());
+        } catch (IllegalArgumentException e) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
+            return;
+        }
         Span span = Wire.span(request.getSpan());
-        if (span.isEmpty() || !Span.GROUND.contains(span.start())) {
+        if (span.isEmpty()
+                || !Span.GROUND.contains(span.start())
+                || (span.start().hash() | span.end().hash()) < 0) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "a scan needs a span of the ground"));
         } else if (scans >= MAX_SCANS) {
             reply.accept(

@@ -9,6 +9,7 @@ import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
 import dev.meander.protocol.RequestLimits;
@@ -45,12 +46,15 @@ public final class Export {
     private final Scope scope;
     private final Set<String> layers;
     private final Span homes;
+    private final Filter sieve;
     private final PageQueue<List<Item>> pages;
 
-    public Export(Scope scope, Set<String> layers, Span homes, PageQueue<List<Item>> pages) {
+    /** @param sieve unless it is {@link Filter#ALL}, the items that it does not match may be left out, and few are expected */
+    public Export(Scope scope, Set<String> layers, Span homes, Filter sieve, PageQueue<List<Item>> pages) {
         this.scope = scope;
         this.layers = layers;
         this.homes = homes;
+        this.sieve = sieve;
         this.pages = pages;
     }
 
@@ -65,7 +69,7 @@ public final class Export {
     public void start() {
         Baseline.take(scope, layers, baseline -> {
             long names = expected(baseline, homes);
-            long most = Math.max(1, scope.options.maxAnswerBytes() / GivenNames.BYTES_PER_NAME);
+            long most = isSieved() ? names : Math.max(1, scope.options.maxAnswerBytes() / GivenNames.BYTES_PER_NAME);
             if (Math.min(names, most) * ROWS_PER_LOOKUP <= baseline.items) {
                 new HomeWalk(scope, homes, key -> 0, this::isWanted, pages, this::finish).start();
             } else {
@@ -79,7 +83,7 @@ public final class Export {
         SipHash hash = new SipHash(
                 scope.cluster.loop.random().nextLong(),
                 scope.cluster.loop.random().nextLong());
-        GivenNames given = new GivenNames(hash, part, expected(baseline, part));
+        GivenNames given = new GivenNames(hash, part, isSieved() ? 0 : expected(baseline, part));
         Runnable next = pass + 1 == passes
                 ? this::finish
                 : () -> Baseline.take(scope, layers, newer -> pass(newer, pass + 1, passes));
@@ -87,6 +91,7 @@ public final class Export {
                 scope, part, baseline::versionAt, name -> isWanted(name) && !given.contains(name), pages, next);
         ScanRequest question = ScanRequest.newBuilder()
                 .setHomes(Wire.of(part))
+                .setWhere(sieve.toWire())
                 .addAllLayers(layers.size() > RequestLimits.MAX_LAYERS ? Set.of() : layers)
                 .setPageBytes(IntMath.saturatedMultiply(scope.options.pageBytes(), SEARCH_PAGES_PER_PAGE))
                 .build();
@@ -122,6 +127,10 @@ public final class Export {
                 Rows.version(row, 0),
                 Attributes.fields(row, attributes, row.length),
                 Attributes.timeLeft(row, attributes, row.length, nowMillis));
+    }
+
+    private boolean isSieved() {
+        return !sieve.toWire().isEmpty();
     }
 
     private boolean isWanted(ItemName name) {
