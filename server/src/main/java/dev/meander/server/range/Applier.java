@@ -65,8 +65,9 @@ final class Applier {
 
     /** The next committed entries, for another thread to apply as far as they are writes. Null if there are none. */
     ParallelApply.@Nullable Job job(long nowNanos) {
-        // An import's ranges decide at each entry whether to stay in memory.
-        if (!mayApply() || !replica.state().resident() || memory.isImporting() || store.isBacklogged()) {
+        // A range that an import finds empty may leave memory instead.
+        boolean mayLeave = memory.isImporting() && replica.state().items() == 0;
+        if (!mayApply() || !replica.state().resident() || mayLeave || store.isBacklogged()) {
             return null;
         }
         replica.use(nowNanos);
