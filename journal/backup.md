@@ -3,6 +3,8 @@
 An export was the only backup. It is one stream on one thread, begins anew after any failure, and cannot show that it is whole: a CSV cut
 at a line's end imports without complaint.
 
+A backup has since come to [read the ground in order](export.md), many parts at a pass. The parts are what they were, and the speeds here are from before.
+
 ## Choices
 
 | Question | Chosen | Not chosen, and why |

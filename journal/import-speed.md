@@ -60,6 +60,27 @@ and syncs, as every batch needs all of them.
 In turn with those runs, f133400 gave 210,000 to 240,000, and won all four pairs. That looked like a cost of [the pulse](pulse.md). But a
 later run of f133400 gave 168,000, and side by side on four cores each, the newer code differed by -6, +7, -3 and +5%.
 
+## A million a second into three servers
+
+Missed by a factor of four. With three servers each loop handles every row twice, for its home and its ground. These are single runs of 6 million rows with random ids, in this order, on a quiet 32-core
+machine at 3571eaf, a variant of 33c791c. Homes by then had one way to apply an entry, so followers fill their tables too.
+
+| Variant | Items a second | One server's CPU, s |
+|---|---|---|
+| All applying on the loop | 159,000 (the machine's first run), 195,000 | 76, 59 |
+| **Homes on four threads**, which was kept | 224,000; 235,000 with jobs of 512 KB | 61, 61 |
+| No `Newcomers`: the ground stays in memory, and all is applied on four threads | 177,000 | 87 |
+| That on eight threads, with jobs of 512 KB | 199,000 | 93 |
+| That on four, with a pause goal of 100 ms | 178,000 | 91 |
+
+So `Newcomers` stays: without it an import is a fifth slower and takes 45% more CPU, even where everything fits.
+
+The target allows a loop 1 µs a row. On a busy machine, with all applying on the loop, it took 7, of which applying was 46%, and no method had over 4%. The collector paused it for a tenth of the time. The importer's main thread alone takes 1.8 µs
+a row, and a server writes 1.1 KB for each. So no tuning of this path gets there.
+
+Building files would, and was **not built**. The receiving end exists, since a snapshot now arrives as a run. What is missing is the promise: a name's home and its ground would have to appear together, with
+other writers and repeated ids kept out, and an import that dies between the two undone.
+
 ## Flags and windows
 
 These came first. They made an import gentler, but not measurably faster on nine servers. Rows are single runs of ten million items,
