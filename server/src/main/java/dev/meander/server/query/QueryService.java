@@ -270,7 +270,7 @@ public final class QueryService {
                         * request.getLimit()
                         * replicas.guide().bytesIn(first.span())
                         / (first.state().items() + 1.0);
-        long most = Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
+        double most = (double) Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
         return (long) Math.min(most, Math.max(1, wanted) * Math.pow(4, ranges.rounds()));
     }
 
