@@ -36,7 +36,9 @@ final class AttributeColumn {
 
     /** Those of the candidate rows that match. */
     static long select(byte[] column, int size, long candidates, Filter filter) {
-        Prefetch.keep(Prefetch.lines(column, 0, start(column, size, size)));
+        if (Long.bitCount(candidates) > 1) {
+            Prefetch.keep(Prefetch.lines(column, 0, start(column, size, size)));
+        }
         long matching = 0;
         for (long rest = candidates; rest != 0; rest &= rest - 1) {
             int row = Long.numberOfTrailingZeros(rest);

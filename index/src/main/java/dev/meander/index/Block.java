@@ -3,7 +3,6 @@ package dev.meander.index;
 import static dev.meander.index.RowSets.first;
 
 import dev.meander.geo.Key;
-import dev.meander.protocol.Filter;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
@@ -28,6 +27,9 @@ final class Block extends Columns {
 
     /** See {@link AttributeColumn}. */
     byte @Nullable [] attributes;
+
+    /** See {@link Sketches}. */
+    long @Nullable [] sketch;
 
     private final NameHash hasher;
 
@@ -72,14 +74,6 @@ final class Block extends Columns {
         return id;
     }
 
-    /** Those of the candidate rows that match. */
-    long matching(Filter filter, long candidates) {
-        if (filter.isEmpty()) {
-            return candidates;
-        }
-        return attributes == null ? 0 : AttributeColumn.select(attributes, size, candidates, filter);
-    }
-
     /** What the attributes of these rows add to their pack. */
     int attributePackBytes(long rows) {
         int bytes = attributes == null ? 0 : AttributeColumn.bytes(attributes, rows);
@@ -105,6 +99,8 @@ final class Block extends Columns {
         }
         if (attributes != null) {
             System.arraycopy(row, row.length - bytes, attributes, AttributeColumn.start(attributes, size, at), bytes);
+            Sketches.close(sketch, at);
+            addToSketch(at);
         }
         return true;
     }
@@ -119,6 +115,7 @@ final class Block extends Columns {
     void insert(int at, long cell, byte[] row) {
         attributes = AttributeColumn.insert(attributes, size, at, row, Rows.attributesAt(row), row.length);
         add(at, cell, row);
+        addToSketch(at);
         repeats = (repeats & first(at)) | (repeats & ~first(at)) << 1;
         markRepeat(at);
         markRepeat(at + 1);
@@ -128,6 +125,8 @@ final class Block extends Columns {
         byte[] row = copy(at);
         attributes = AttributeColumn.remove(attributes, size, at);
         drop(at);
+        Sketches.close(sketch, at);
+        sketch = attributes == null ? null : sketch;
         repeats = (repeats & first(at)) | ((repeats >>> 1) & ~first(at));
         markRepeat(at);
         return row;
@@ -140,6 +139,7 @@ final class Block extends Columns {
             rest.takeRows(this, from);
             attributes = AttributeColumn.join(attributes, size, from, null, 0, 0);
             truncate(from);
+            sketch = Sketches.of(attributes, size);
             repeats &= first(from);
         }
         return rest;
@@ -204,6 +204,7 @@ final class Block extends Columns {
                 + ARRAY_HEADER_BYTES
                 + (long) data.length
                 + (attributes == null ? 0 : ARRAY_HEADER_BYTES + attributes.length)
+                + Sketches.memoryBytes(sketch)
                 + Summaries.memoryBytes(summary);
     }
 
@@ -226,10 +227,19 @@ final class Block extends Columns {
         return AttributeColumn.offset(attributes, row + 1) - AttributeColumn.offset(attributes, row);
     }
 
+    /** For a row that has just been put among the others. */
+    private void addToSketch(int row) {
+        if (attributes != null) {
+            Sketches.open(sketch, row);
+            sketch = Sketches.enter(sketch, attributes, size, row);
+        }
+    }
+
     private void takeRows(Block other, int from) {
         int seam = size;
         attributes = AttributeColumn.join(attributes, size, size, other.attributes, other.size, from);
         append(other, from);
+        sketch = Sketches.of(attributes, size);
         repeats |= (other.repeats >>> from) << seam;
         markRepeat(seam);
     }

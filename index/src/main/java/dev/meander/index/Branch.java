@@ -319,8 +319,8 @@ final class Branch extends Node {
             tally(other.children[i], 1);
             other.tally(other.children[i], -1);
         }
-        size += other.size - from;
-        other.size = from;
+        size = (byte) (size + other.size - from);
+        other.size = (byte) from;
     }
 
     /** Counts a child that is new, or was taken out of the totals and then changed. */

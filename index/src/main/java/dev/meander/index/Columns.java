@@ -42,7 +42,7 @@ abstract sealed class Columns extends Node permits Block {
 
     // As in the packing, so that any column can be found without waiting for it.
     private short prefixBytes;
-    private short headerBytes;
+    private byte headerBytes;
 
     static int tailBytes(int offset) {
         return offset & MAX_ID_BYTES;
@@ -226,7 +226,7 @@ abstract sealed class Columns extends Node permits Block {
     void truncate(int count) {
         Unpacked kept = new Unpacked(count, allIdBytes()).add(this, 0, count);
         end = offset(count);
-        size = count;
+        size = (byte) count;
         if (count > 0) {
             pack(kept, kept.packer(), valueBytes(end));
         }
@@ -273,9 +273,9 @@ abstract sealed class Columns extends Node permits Block {
 
     /** Writes every column anew but the values, for which it leaves this much room. */
     private void pack(Unpacked rows, Packer packer, int valueBytes) {
-        size = rows.size;
+        size = (byte) rows.size;
         prefixBytes = (short) (packer.packingBytes() - Packs.PACKING_BYTES);
-        headerBytes = (short) packer.headerBytes();
+        headerBytes = (byte) packer.headerBytes();
         int headBytes = packer.packingBytes() + (FIXED_BYTES + headerBytes - prefixBytes) * size + rows.idBytes();
         int needed = headBytes + valueBytes;
         if (needed > data.length || SpareArrays.isTooLarge(data, needed)) {

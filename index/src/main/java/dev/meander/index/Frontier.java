@@ -39,7 +39,9 @@ final class Frontier {
         final int to;
         final boolean straddles;
         final int place;
-        boolean prefetched;
+
+        /** In a branch, the children that have been fetched ahead. */
+        long prefetched;
 
         /** In a block, those that count. */
         long rows;
@@ -211,17 +213,8 @@ final class Frontier {
             addPile(opened.source, branch, RowSets.range(slot, end), straddles, distance);
             return;
         }
-        if (!opened.prefetched) {
-            // Siblings that are no farther off than a part of this child's height are likely to be wanted next.
-            double height = (Boxes.north(boxes, slot) - Boxes.south(boxes, slot)) * METERS_PER_DEGREE;
-            // On a later page, so are all that the bookmark's distance passes through.
-            double reach = Math.max(bound + height / 3, selection.afterMeters);
-            long likely = 1L << slot | bounds.below(opened.place, branch.size, (float) reach);
-            Prefetch.children(branch, likely, 0, false);
-            if (selection.hasFilter()) {
-                Prefetch.attributes(branch, likely);
-            }
-            opened.prefetched = true;
+        if (selection.hasFilter() ? (opened.prefetched >>> slot & 1) == 0 : opened.prefetched == 0) {
+            prefetch(opened, branch, slot, bound);
         }
         if (selection.rulesOut(branch, slot)) {
             return;
@@ -230,6 +223,19 @@ final class Frontier {
             case Branch child -> openBranch(opened.source, child, straddles);
             case Block block -> openBlock(opened.source, block, straddles, branch, slot);
         }
+    }
+
+    /** Fetches a child, and the siblings that are likely to be wanted next. */
+    private void prefetch(Opened opened, Branch branch, int slot, float bound) {
+        // Those are the ones that are no farther off than a part of this child's height.
+        double height = (Boxes.north(branch.boxes, slot) - Boxes.south(branch.boxes, slot)) * METERS_PER_DEGREE;
+        // On a later page, so are all that the bookmark's distance passes through.
+        double reach = Math.max(bound + height / 3, selection.afterMeters);
+        // A filter that has led this far is likely to lead farther.
+        reach += selection.hasFilter() ? Math.max(0, bound - Math.max(0, selection.afterMeters)) / 2 : 0;
+        long likely = (1L << slot | bounds.below(opened.place, branch.size, (float) reach)) & ~opened.prefetched;
+        opened.prefetched |= likely;
+        selection.prefetch(branch, likely);
     }
 
     private void openBranch(Source source, Branch branch, boolean straddles) {

@@ -70,8 +70,34 @@ final class Prefetch {
         int sum = 0;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             Node child = branch.children[Long.numberOfTrailingZeros(rest)];
-            sum += child.summary == null ? 0 : child.summary.length;
-            sum += child instanceof Block block && block.attributes != null ? block.attributes.length : 0;
+            long[] words = child instanceof Block block ? block.sketch : child.summary;
+            sum += words == null ? 0 : words.length;
+        }
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            sum += child instanceof Block block && block.sketch != null ? lines(block.sketch, block.sketch.length) : 0;
+        }
+        keep(sum);
+    }
+
+    /** The positions of these rows of each of a branch's blocks, whose objects have been fetched. */
+    static void positions(Branch branch, long[] rows) {
+        long slots = 0;
+        for (int slot = 0; slot < rows.length; slot++) {
+            slots |= (rows[slot] | -rows[slot]) >>> 63 << slot;
+        }
+        int sum = 0;
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            int slot = Long.numberOfTrailingZeros(rest);
+            Block block = (Block) branch.children[slot];
+            sum += block.data[block.packingAt()]
+                    + block.data[block.headerAt(Long.numberOfTrailingZeros(rows[slot]) + 1) - 1]
+                    + block.data[block.headerAt(Long.SIZE - Long.numberOfLeadingZeros(rows[slot])) - 1];
+        }
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            int slot = Long.numberOfTrailingZeros(rest);
+            Block block = (Block) branch.children[slot];
+            sum += Long.bitCount(rows[slot]) > 2 ? lines(block.data, block.headerAt(0), block.headerAt(block.size)) : 0;
         }
         keep(sum);
     }

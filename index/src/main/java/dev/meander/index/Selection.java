@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Selection {
     private final Filter filter;
+    private final @Nullable RowFilter rowFilter;
     private final @Nullable Sieve shape;
     private final @Nullable Bookmark after;
 
@@ -38,6 +39,7 @@ final class Selection {
      */
     private Selection(Filter filter, @Nullable Area shape, @Nullable Bookmark after, @Nullable Circle centre) {
         this.filter = filter;
+        this.rowFilter = filter.isEmpty() ? null : new RowFilter(filter);
         this.shape = shape == null ? null : Sieve.of(shape);
         this.after = after;
         this.afterMeters = after == null || centre == null ? -1 : after.distanceMeters(centre);
@@ -68,26 +70,48 @@ final class Selection {
         return passed != null && passed.holds(branch.boxes, slot);
     }
 
+    /** Fetches what {@link #select} and a nearest search will read of these children. */
+    void prefetch(Branch branch, long slots) {
+        if (rowFilter == null || !(branch.children[0] instanceof Block)) {
+            Prefetch.children(branch, slots, 0, false);
+            if (rowFilter != null) {
+                Prefetch.attributes(branch, slots);
+            }
+            return;
+        }
+        Prefetch.children(branch, slots, slots, false);
+        Prefetch.attributes(branch, slots);
+        long[] matching = new long[branch.size];
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            int slot = Long.numberOfTrailingZeros(rest);
+            Block block = (Block) branch.children[slot];
+            matching[slot] = rowFilter.select(block, RowSets.first(block.size));
+        }
+        Prefetch.positions(branch, matching);
+    }
+
     /** True only if no row of the child counts. */
     boolean rulesOut(Branch branch, int slot) {
         if (shape == null && filter.isEmpty()) {
             return false;
         }
         work++;
-        return !branch.children[slot].mayMatch(filter) || (shape != null && shape.misses(branch.boxes, slot));
+        // A block's sketch tells more than its summary, and about as quickly.
+        return (branch.children[slot] instanceof Branch child && !child.mayMatch(filter))
+                || (shape != null && shape.misses(branch.boxes, slot));
     }
 
     /** Those of the candidate rows of the branch's block that count, but for ties with the bookmark. */
     long select(Branch branch, int slot, long candidates) {
         Block block = (Block) branch.children[slot];
         long rows = candidates;
-        if (passed != null) {
+        if (rowFilter != null) {
+            rows = rowFilter.select(block, rows);
+            work += Block.FILTER_WORK;
+        }
+        if (passed != null && rows != 0) {
             work += passed.work();
             rows &= ~passed.select(block, rows);
-        }
-        if (!filter.isEmpty()) {
-            work += Block.FILTER_WORK;
-            rows = block.matching(filter, rows);
         }
         if (shape != null && rows != 0 && !shape.holds(branch.boxes, slot)) {
             work += shape.work();

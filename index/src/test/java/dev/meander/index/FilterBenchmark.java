@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import com.google.common.base.Splitter;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
@@ -12,6 +13,8 @@ import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -23,6 +26,8 @@ import java.util.stream.IntStream;
 public final class FilterBenchmark {
     private static final int ITEMS = 2_000_000;
     private static final int QUERIES = 20_000;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Ranges ranges = new Ranges();
     private final Searcher searcher = new Searcher();
@@ -48,6 +53,7 @@ public final class FilterBenchmark {
         bench.nearest("nearest 10", "", 0);
         bench.nearest("30% match", "battery>=70", 0);
         bench.nearest("2% match", "battery>=98", 0);
+        bench.nearest("free, 30% match", "state=free battery>=70", 0);
         bench.nearest("0.05% match", "state=broken", 0);
         bench.nearest("page 50", "", 500);
         bench.nearest("page 5000", "", 50_000);
@@ -56,8 +62,11 @@ public final class FilterBenchmark {
         }
     }
 
-    private void nearest(String what, String condition, int passed) {
-        Filter filter = condition.isEmpty() ? Filter.ALL : Filter.ALL.and(condition);
+    private void nearest(String what, String conditions, int passed) {
+        Filter filter = Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(conditions)
+                .reduce(Filter.ALL, Filter::and, (one, _) -> one);
         ItemName name = Item.of("bikes", "b", 0, 0, 1, 0).name();
         // The radius of a circle that holds so many, in degrees of latitude.
         double degrees = Math.sqrt(passed * Degrees.cos(52.5) / (Math.PI * ITEMS));
@@ -97,11 +106,11 @@ public final class FilterBenchmark {
     private static void time(String what, int times, Runnable task) {
         double best = Double.MAX_VALUE;
         for (int round = 0; round < 7; round++) {
-            long began = System.nanoTime();
+            long began = THREADS.getCurrentThreadCpuTime();
             for (int i = 0; i < times; i++) {
                 task.run();
             }
-            best = Math.min(best, (System.nanoTime() - began) / 1e3 / times);
+            best = Math.min(best, (THREADS.getCurrentThreadCpuTime() - began) / 1e3 / times);
         }
         System.out.printf("  %-26s %9.1f us%n", what, best);
     }

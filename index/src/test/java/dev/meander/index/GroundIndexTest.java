@@ -160,7 +160,7 @@ class GroundIndexTest {
     private static void assertSound(Node node) {
         assertThat(node.size).isPositive();
         if (node instanceof Branch branch) {
-            assertThat(branch.size).isLessThanOrEqualTo(Branch.MAX_CHILDREN);
+            assertThat((int) branch.size).isLessThanOrEqualTo(Branch.MAX_CHILDREN);
             double[] boxes = branch.boxes.clone();
             long count = 0;
             for (int slot = 0; slot < branch.size; slot++) {

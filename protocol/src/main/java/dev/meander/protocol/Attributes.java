@@ -302,7 +302,8 @@ public final class Attributes {
         }
     }
 
-    private static int afterDeadline(byte[] bytes, int from, int to) {
+    /** Where the first field starts. */
+    public static int afterDeadline(byte[] bytes, int from, int to) {
         return from < to && bytes[from] == 0 ? next(bytes, from) : from;
     }
 

@@ -117,15 +117,20 @@ public final class Filter {
     /** Whether the item with these {@link Attributes} meets every condition. */
     public boolean matches(byte[] attributes, int from, int to) {
         for (int condition = 1; condition < bytes.length; condition = Attributes.next(bytes, condition) + 1) {
-            int at = from;
-            while (at < to && !Attributes.haveSameName(bytes, condition, attributes, at)) {
-                at = Attributes.next(attributes, at);
-            }
-            if (at == to || !operator(condition).holds(Attributes.compareValues(attributes, at, bytes, condition))) {
+            if (!holds(condition, attributes, from, to)) {
                 return false;
             }
         }
         return from < to || isEmpty();
+    }
+
+    /** Likewise for the one condition that a {@link Test} is given this offset for. */
+    public boolean holds(int condition, byte[] attributes, int from, int to) {
+        int at = from;
+        while (at < to && !Attributes.haveSameName(bytes, condition, attributes, at)) {
+            at = Attributes.next(attributes, at);
+        }
+        return at < to && operator(condition).holds(Attributes.compareValues(attributes, at, bytes, condition));
     }
 
     public boolean allPass(Test test) {

@@ -1,0 +1,91 @@
+package dev.meander.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Filter;
+import dev.meander.protocol.Rows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A block's sketch must choose the rows that testing each would, also where different values share a code. */
+class RowFilterTest {
+    private static final List<String> OPERATORS = List.of("=", "!=", "<", "<=", ">", ">=");
+
+    private final Random random = new Random(1);
+    private final List<Object> values = new ArrayList<>(List.of(
+            0.0, 1e-30, -1e-30, 30.0, 30.001, 29.999, -30.0, -30.001, 2048.0, 2049.0, 65504.0, 65520.0, 1e300, -1e300,
+            1e9, 1e9 + 1, true, false, "", "free"));
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 30})
+    void itAgreesWithTheFilterWhileRowsComeChangeAndGo(int names) {
+        addTextsOfOneCode();
+        Block block =
+                new Block(NameHash.forLayerOf(Item.of("bikes", "b", 0, 0, 1, 0).name()));
+        long matched = 0;
+        for (int step = 0; step < 20_000; step++) {
+            change(block, names);
+            Filter filter = Filter.ALL;
+            for (int i = random.nextInt(2); i < 2; i++) {
+                filter = filter.and(name(names), pick(OPERATORS), pick(values));
+            }
+            long candidates = RowSets.first(block.size) & (random.nextBoolean() ? -1 : random.nextLong());
+            long expected = 0;
+            for (int at = 0; at < block.size; at++) {
+                byte[] row = block.copy(at);
+                expected |= filter.matches(row, Rows.attributesAt(row), row.length) ? 1L << at : 0;
+            }
+            assertThat(new RowFilter(filter).select(block, candidates))
+                    .as("%s", filter)
+                    .isEqualTo(expected & candidates);
+            matched += Long.bitCount(expected);
+        }
+        assertThat(matched).isGreaterThan(1000);
+    }
+
+    private void change(Block block, int names) {
+        Map<String, Object> fields = new HashMap<>();
+        for (int i = random.nextInt(4); i > 0; i--) {
+            fields.put(name(names), pick(values));
+        }
+        byte[] row = Item.of("bikes", "b", 0, 0, 1, 0).with(fields).row();
+        int roll = random.nextInt(100);
+        if (block.size == 0 || (roll < 50 && block.hasRoom(row))) {
+            block.insert(random.nextInt(block.size + 1), 0, row);
+        } else if (roll < 75) {
+            block.overwrite(random.nextInt(block.size), row);
+        } else if (roll < 99) {
+            block.remove(random.nextInt(block.size));
+        } else {
+            block.absorb(block.cut(random.nextInt(block.size)));
+        }
+    }
+
+    private void addTextsOfOneCode() {
+        for (int i = 0, found = 0; found < 3; i++) {
+            if (code("t" + i) == code("free")) {
+                values.add("t" + i);
+                found++;
+            }
+        }
+    }
+
+    private static int code(String text) {
+        return Sketches.code(Attributes.of(Map.of("a", text), false), 0);
+    }
+
+    /** They differ only in their last word. */
+    private String name(int names) {
+        return "n".repeat(30) + random.nextInt(names);
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
