@@ -26,6 +26,7 @@ final class DropRun {
     /** A watcher hears how far the drop is after this long, well before its call would time out. */
     private static final long REPORT_NANOS = 250_000_000;
 
+    private static final long MAX_REST_NANOS = 100_000_000;
     private static final long FIRST_PAUSE_NANOS = 1_000_000;
     private static final int MAX_PAUSE_DOUBLINGS = 8;
 
@@ -157,11 +158,13 @@ final class DropRun {
             }
         }
 
-        /** About one range for each server at a time, so that none has much to do at once. */
+        /** About one range for each server at a time. Clearing holds up the loops of a home's three servers, so it has a third of that. */
         void advance() {
-            while (!hasEnded() && calling < services.map().serverCount() && !waiting.isEmpty()) {
+            int most = Math.ceilDiv(services.map().serverCount(), step.getKind() == DropStep.Kind.CLEAR ? 3 : 1);
+            while (!hasEnded() && calling < most && !waiting.isEmpty()) {
                 Part part = waiting.remove();
                 calling++;
+                long began = services.loop().nanos();
                 DropStepRequest.Builder request = DropStepRequest.newBuilder()
                         .setKey(Wire.of(part.span.start()))
                         .setStep(step)
@@ -170,12 +173,11 @@ final class DropRun {
                         part.span.start(),
                         part.attempts,
                         Message.newBuilder().setDropStep(request),
-                        reply -> replied(part, reply));
+                        reply -> replied(part, reply, services.loop().nanos() - began));
             }
         }
 
-        void replied(Part part, Message reply) {
-            calling--;
+        void replied(Part part, Message reply, long tookNanos) {
             DropStepReply result = reply.getDropStepReply();
             Span span = Wire.span(result.getSpan());
             if (reply.hasDropStepReply() && !result.getPending() && span.contains(part.span.start())) {
@@ -197,7 +199,15 @@ final class DropRun {
                     advance();
                 });
             }
-            advance();
+            // Clearing a full home takes tens of milliseconds. The writes that have waited for it get as long again.
+            long restNanos =
+                    step.getKind() == DropStep.Kind.CLEAR && result.getCut().getDeleted() > 0
+                            ? Math.min(tookNanos, MAX_REST_NANOS)
+                            : 0;
+            services.loop().schedule(restNanos, () -> {
+                calling--;
+                advance();
+            });
         }
     }
 }
