@@ -56,6 +56,19 @@ class HomeStateTest {
     }
 
     @Test
+    void noVersionIsSettledFromTheFirstThatIsPending() {
+        long stuck = apply(HomeBatch.newBuilder().addWrites(write(1, 100)).addCells(5))[0]
+                .result()
+                .getVersion();
+        ItemName other = ItemName.of("bikes".getBytes(UTF_8), "2".getBytes(UTF_8));
+        long later = run(write(1, 200).setName(other.toWire()), 5).getVersion();
+        assertThat(home.settledVersion()).isEqualTo(stuck - 1);
+
+        apply(HomeBatch.newBuilder().addDone(Place.newBuilder().setVersion(stuck)));
+        assertThat(home.settledVersion()).isEqualTo(later);
+    }
+
+    @Test
     void aStuckChangeDoesNotKeepLaterReceiptsForGood() {
         apply(HomeBatch.newBuilder().addWrites(write(1, 100)).addCells(5));
         ItemName other = ItemName.of("bikes".getBytes(UTF_8), "2".getBytes(UTF_8));
