@@ -20,10 +20,14 @@ final class Starvation {
     private static final double WEIGHT = 0.15;
     private static final long PUNCTUAL_NANOS = 3_000_000;
 
+    /** With its leads gone it has less to do, and may look well for a moment. */
+    private static final long HOLD_NANOS = 4_000_000_000L;
+
     private final Loop loop;
     private final long tickNanos;
     private long lastNanos;
     private double delayNanos;
+    private long starvedNanos = Long.MIN_VALUE / 2;
     private boolean straggling;
 
     Starvation(Loop loop, long tickNanos) {
@@ -43,11 +47,20 @@ final class Starvation {
         }
         lastNanos = nowNanos;
 
-        // It stays a straggler until it is well under both limits.
-        double delay = straggling ? 3 * delayNanos : delayNanos;
-        long[] others = delay > LEAST_DELAY_NANOS ? peerDelays.sorted().toArray() : new long[0];
+        if (delayNanos <= LEAST_DELAY_NANOS && !straggling) {
+            return;
+        }
+        long[] others = peerDelays.sorted().toArray();
         // It takes two others to make a majority without this one.
-        straggling = others.length >= 2 && delay > TIMES_THE_PEERS * others[others.length / 2];
+        if (others.length < 2) {
+            straggling = false;
+            return;
+        }
+        double limit = Math.max(LEAST_DELAY_NANOS, TIMES_THE_PEERS * others[others.length / 2]);
+        if (delayNanos > (straggling ? limit / 3 : limit)) {
+            starvedNanos = nowNanos;
+        }
+        straggling = nowNanos - starvedNanos < HOLD_NANOS;
     }
 
     private long missedNanos() {

@@ -1,0 +1,92 @@
+package dev.meander.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.protocol.Loop;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StarvationTest implements Loop {
+    private static final long MS = 1_000_000;
+
+    private long now;
+    private long ticked;
+    private long processor;
+    private long passNanos;
+    private long missedNanos;
+    private final Starvation starvation = new Starvation(this, 100 * MS);
+
+    @Test
+    void aStarvedServerStragglesUntilItHasRunWellForSomeSeconds() {
+        assertThat(run(5, 80, 60, 0, 0)).isTrue();
+        assertThat(run(30, 0, 0, 0, 0)).isTrue();
+        assertThat(run(40, 0, 0, 0, 0)).isFalse();
+    }
+
+    @Test
+    void overloadIsNoStarvation() {
+        assertThat(run(50, 500, 0, 0, 0)).isFalse();
+    }
+
+    @Test
+    void onePauseIsNoStarvation() {
+        run(1, 5000, 0, 0, 0);
+        run(1, 5000, 5000, 0, 0);
+        assertThat(run(1, 0, 0, 0, 0)).isFalse();
+    }
+
+    @Test
+    void aServerAmongOthersAsStarvedCarriesOn() {
+        assertThat(run(50, 80, 60, 0, 20)).isFalse();
+    }
+
+    @Test
+    void aStragglerThatTheMajorityNeedsCarriesOn() {
+        assertThat(run(5, 80, 60, 0, 0)).isTrue();
+        assertThat(run(1, 80, 60, 0)).isFalse();
+    }
+
+    private boolean run(int ticks, long passMs, long missedMs, long... peerDelaysMs) {
+        passNanos = passMs * MS;
+        missedNanos = missedMs * MS;
+        for (int i = 0; i < ticks; i++) {
+            now = Math.max(now, ticked + 100 * MS + passNanos);
+            ticked = now;
+            starvation.tick(now, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
+        }
+        return starvation.isStraggling();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        now += passNanos;
+        processor += passNanos - missedNanos;
+        task.run();
+    }
+
+    @Override
+    public long nanos() {
+        return now;
+    }
+
+    @Override
+    public long processorNanos() {
+        return processor;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long wallMicros() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        throw new UnsupportedOperationException();
+    }
+}
