@@ -109,6 +109,27 @@ class RecoverCommandTest {
         assertHolds(rows);
     }
 
+    @Test
+    void aFounderThatIsGivenUpJoinsAgainThoughItWasToldOfNoOtherServer() throws IOException, InterruptedException {
+        List<String> rows = importRows(1);
+        signal("-STOP", "n1");
+        replaceDisk("n2");
+        cluster.startNode("n2");
+        on("recover", "--accept-loss").ok();
+
+        signal("-CONT", "n1");
+        on("status", "--wait", 60).ok();
+        assertThat(cluster.folder("n1").resolve("set-aside-1")).isDirectory();
+        assertHolds(rows);
+    }
+
+    private void signal(String signal, String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + cluster.pid(name))
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     private void cutLog(String name) throws IOException {
         for (Path segment : MoreFiles.listFiles(cluster.folder(name).resolve("data/log"))) {
             Files.write(segment, new byte[100]);

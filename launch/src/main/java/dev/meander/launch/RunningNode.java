@@ -13,9 +13,11 @@ import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.DamagedDiskException;
 import dev.meander.storage.FileDisk;
 import dev.meander.wire.Message;
+import dev.meander.wire.Server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,10 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     final NettyRuntime runtime;
     final CompletableFuture<End> ended = new CompletableFuture<>();
+
+    /** Once it has ended in a rebuild: the addresses of its cluster's servers. */
+    volatile List<String> lastKnownServers = List.of();
+
     private final ServerMetrics metrics;
     private final Consumer<Throwable> crash;
     private @Nullable FileDisk disk;
@@ -184,6 +190,12 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     @Override
     public void rebuild(String reason) {
+        Node known = node;
+        if (known != null) {
+            lastKnownServers = known.host().map().servers().stream()
+                    .map(Server::getAddress)
+                    .toList();
+        }
         end(new End(Fate.REBUILD, reason));
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -158,7 +159,12 @@ public final class ServerProcess extends Daemon {
                     awaitCluster(node);
                 }
             }
-            return node.ended.join();
+            End end = node.ended.join();
+            // The founder may have been given no address to join, and any other's may be out of date.
+            join = Stream.concat(join.stream(), node.lastKnownServers.stream())
+                    .distinct()
+                    .toList();
+            return end;
         }
     }
 
