@@ -85,6 +85,7 @@ final class PageReads {
         final List<Span> spans = new ArrayList<>();
         final List<Runnable> waiters = new ArrayList<>();
         long bytes;
+        long checkpoint;
 
         // The reading thread's, until it is done.
         private final List<GroundIndex> built = new ArrayList<>();
@@ -97,12 +98,13 @@ final class PageReads {
         void claim(Span keys) {
             claims.put(keys.start(), new Claim(keys, this));
             spans.add(keys);
+            checkpoint = Math.max(checkpoint, pages.absentChangedIn(keys));
             bytes += LEAST_PAGE_BYTES + reads.bytesIn(keys);
         }
 
         void start(Runnable waiter) {
             waiters.add(waiter);
-            reads.read(spans, bytes, pages.absentChangedIn(), this, () -> {
+            reads.read(spans, bytes, checkpoint, this, () -> {
                 spans.forEach(this::release);
                 waiters.forEach(Runnable::run);
             });

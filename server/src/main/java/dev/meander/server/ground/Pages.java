@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A page is <em>dirty</em> until the checkpoint with its last change is durable. Eviction is by CLOCK: a hand goes round
  * the pages in key order, and takes the clean ones that have not been used since it last came by.
  *
- * <p>The range's row lock guards the pages. Query threads call only {@link #partAt} and {@link #firstAbsent}.
+ * <p>The range's row lock guards the pages. Query threads only look up keys.
  */
 final class Pages {
     /** A page's own objects, its keys, its place in the map, and an empty index. */
@@ -62,12 +62,10 @@ final class Pages {
     private final TreeMap<Key, Page> pages = new TreeMap<>();
 
     private final List<Page> pinned = new ArrayList<>(0);
+    private final UnstoredKeys unstored = new UnstoredKeys();
     private Span span;
     private @Nullable Page whole;
     private Key hand = Key.FIRST;
-
-    /** The number of the checkpoint that holds the last change of any absent key. */
-    private long absentChangedIn;
 
     // Of all pages, unless the range is whole.
     private long count;
@@ -102,14 +100,18 @@ final class Pages {
         return whole == null ? memoryBytes : PAGE_BYTES + whole.index.memoryBytes();
     }
 
-    /** Absent keys must not be read before this checkpoint is durable. */
+    /** The absent ones of these keys must not be read before this checkpoint is durable. */
+    long absentChangedIn(Span keys) {
+        return unstored.checkpointOf(keys);
+    }
+
     long absentChangedIn() {
-        return absentChangedIn;
+        return absentChangedIn(span);
     }
 
     /** The stored rows are all as in memory once this checkpoint is durable. */
     long changedIn() {
-        return pages.values().stream().mapToLong(page -> page.changedIn).reduce(absentChangedIn, Math::max);
+        return pages.values().stream().mapToLong(page -> page.changedIn).reduce(absentChangedIn(span), Math::max);
     }
 
     /** The page that has the key, which counts as used, or else all the absent keys around it. */
@@ -165,9 +167,9 @@ final class Pages {
         requireNonNull(whole).changedIn = checkpoint;
     }
 
-    /** For a row that has gone to that checkpoint though its key is absent. */
+    /** For rows that have gone to that checkpoint though their keys are absent. */
     void changedAbsent(long checkpoint) {
-        absentChangedIn = Math.max(absentChangedIn, checkpoint);
+        unstored.replaceBy(span, checkpoint);
     }
 
     /** Keeps the key's page, if it has one, until {@link #unpin}. */
@@ -195,11 +197,11 @@ final class Pages {
     /** Replaces all pages. */
     void setWhole(GroundIndex index) {
         clear();
-        insert(new Page(span, index, absentChangedIn));
+        insert(new Page(span, index, absentChangedIn(span)));
     }
 
     void clear() {
-        pages.values().forEach(page -> changedAbsent(page.changedIn));
+        changedAbsent(changedIn());
         pages.clear();
         pinned.clear();
         whole = null;
@@ -217,7 +219,7 @@ final class Pages {
         }
         List<Page> all = List.copyOf(pages.values());
         clear();
-        rest.absentChangedIn = absentChangedIn;
+        rest.changedAbsent(absentChangedIn(span));
         span = new Span(span.start(), from);
         all.forEach(page -> (page.span().start().isBefore(from) ? this : rest).insert(page));
     }
@@ -226,6 +228,7 @@ final class Pages {
     int shed(long wantedBytes, Shortage shortage) {
         long target = memoryBytes() - wantedBytes;
         int evicted = 0;
+        unstored.forgetUpTo(shortage.durableCheckpoint());
         while (memoryBytes() > target) {
             Map.Entry<Key, Page> next = pages.ceilingEntry(hand);
             if (next == null) {
@@ -239,7 +242,9 @@ final class Pages {
             }
             if (shortage.urgent() || (!page.used && page.changedIn <= shortage.durableCheckpoint())) {
                 take(page);
-                changedAbsent(page.changedIn);
+                if (page.changedIn > shortage.durableCheckpoint()) {
+                    unstored.add(page.span(), page.changedIn);
+                }
                 evicted++;
             } else {
                 page.used = false;

@@ -43,8 +43,10 @@ final class Residency implements ReplicaHost.Memory {
     /** However large the disk's indexes, this share of the budget is left for rows. */
     private static final double LEAST_ROWS_SHARE = 1.0 / 8;
 
-    /** Pages in use are cut until so many would fill the budget. */
-    private static final int LEAST_PAGES = 2048;
+    /** Pages in use are cut until so many would fill the budget, and to this size in any case. */
+    private static final int LEAST_PAGES = 256;
+
+    private static final long LARGEST_PAGE_BYTES = 1 << 20;
     /** An import may go on a little after it counts as over. */
     private static final long IMPORT_TAIL_NANOS = 300_000_000L;
 
@@ -290,7 +292,7 @@ final class Residency implements ReplicaHost.Memory {
                 persistence.durableNumber(),
                 urgent,
                 homeBytes > rowBudget / 2,
-                Math.max(1 << 10, rowBudget / LEAST_PAGES),
+                Math.min(LARGEST_PAGE_BYTES, rowBudget / LEAST_PAGES),
                 services.loop().nanos());
     }
 
