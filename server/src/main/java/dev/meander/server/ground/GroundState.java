@@ -181,7 +181,7 @@ public final class GroundState implements RangeState {
     @Override
     public boolean needsRows(Command command) {
         for (Change step : command.getSteps().getStepsList()) {
-            if (!newcomers.admits(step) || step.getVersion() <= floor) {
+            if (!isNewcomer(step)) {
                 return true;
             }
         }
@@ -190,8 +190,16 @@ public final class GroundState implements RangeState {
 
     @Override
     public boolean prepare(Command command, Reads reads) {
-        blind = reads.isImporting() && pageReads.isIdle() && !needsRows(command);
-        if (blind) {
+        List<Change> steps = command.getSteps().getStepsList();
+        blind = reads.isImporting() && command.hasSteps() && steps.stream().allMatch(Change::getFresh);
+        // Only the stragglers of an import need their pages. If their whole entry did, so would the next one, and all
+        // after.
+        List<Change> reading = !blind
+                ? steps
+                : steps.stream()
+                        .filter(step -> !isNewcomer(step) || pageReads.isClaimed(step))
+                        .toList();
+        if (blind && reading.isEmpty()) {
             return true;
         }
         if (!command.hasSteps() && !command.hasForget() && !command.hasSplit()) {
@@ -209,7 +217,7 @@ public final class GroundState implements RangeState {
             return (stocktake != null && stocktake.hasMeasured(starts)) || count(starts, reads);
         }
         List<Key> keys = new ArrayList<>();
-        command.getSteps().getStepsList().forEach(step -> addKeys(step, keys));
+        reading.forEach(step -> addKeys(step, keys));
         List<Span> absent =
                 keys.stream().filter(key -> !pages.has(key)).map(Span::of).toList();
         if (!absent.isEmpty()) {
@@ -217,6 +225,10 @@ public final class GroundState implements RangeState {
             pageReads.fetch(absent, reads, reads::wake);
         }
         return absent.isEmpty();
+    }
+
+    private boolean isNewcomer(Change step) {
+        return newcomers.admits(step) && step.getVersion() > floor;
     }
 
     /** Those of the range's keys that the step may read or write. */
@@ -305,7 +317,7 @@ public final class GroundState implements RangeState {
         for (int i = 0; i < names.length; i++) {
             Change step = steps.get(i);
             if (blind) {
-                reply.addResults(arriveUnseen(names[i], step, changes));
+                reply.addResults(importStep(names[i], step, changes));
             } else if (step.hasPatch() || step.hasCheck()) {
                 reply.addResults(stepFromRow(names[i], step, changes, reply));
             } else {
@@ -314,14 +326,15 @@ public final class GroundState implements RangeState {
         }
     }
 
-    /** Takes a step that does not need the rows. */
-    private Result arriveUnseen(ItemName name, Change step, Changes changes) {
+    /** Takes the step of a new item. Its key may be absent only if it is a newcomer. */
+    private Result importStep(ItemName name, Change step, Changes changes) {
         Key key = name.groundKey(step.getCell());
         if (!span.contains(key)) {
             return Result.NOT_HERE;
         }
-        boolean first = newcomers.take(name, step);
-        if (pages.has(key)) {
+        boolean newcomer = isNewcomer(step);
+        boolean first = newcomer && newcomers.take(name, step);
+        if (!newcomer || pages.has(key)) {
             Result arrival = arrive(name, step, changes);
             return arrival == Result.ARRIVED ? Result.DONE : arrival;
         }

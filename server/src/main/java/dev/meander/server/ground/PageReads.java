@@ -7,8 +7,10 @@ import dev.meander.index.GroundIndex;
 import dev.meander.server.base.Countdown;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.RangeState;
+import dev.meander.wire.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -38,6 +40,16 @@ final class PageReads {
 
     boolean isIdle() {
         return claims.isEmpty();
+    }
+
+    /** Whether the step's key is being read. */
+    boolean isClaimed(Change step) {
+        if (claims.isEmpty()) {
+            return false;
+        }
+        Key key = StepService.keyOf(step);
+        Map.Entry<Key, Claim> below = claims.floorEntry(key);
+        return below != null && below.getValue().keys.contains(key);
     }
 
     /** What is being read will be thrown away. */

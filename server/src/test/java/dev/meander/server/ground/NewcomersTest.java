@@ -83,6 +83,21 @@ class NewcomersTest {
         assertThat(ground.needsRows(arrival(5, true))).isTrue();
     }
 
+    @Test
+    void oneLateStepOfAnImportDoesNotMakeTheNextOnesRead() {
+        ground.loader().install();
+        ground.apply(arrival(5, true), new Changes());
+        ground.evict();
+        ColdRange cold = new ColdRange(ground);
+        cold.importing = true;
+        Command.Builder entry = arrival(4, true).toBuilder();
+        entry.getStepsBuilder()
+                .addSteps(arrival(9, true).getSteps().getSteps(0).toBuilder().setCell(CELL + 1));
+        cold.apply(entry.build(), () -> {});
+        assertThat(ground.partAt(BIKE.groundKey(CELL + 1)).index()).isNull();
+        assertThat(ground.needsRows(arrival(8, true))).isFalse();
+    }
+
     private static GroundState unread(RangeMeta meta) {
         return new GroundState(Span.GROUND, meta, new Counters());
     }
