@@ -41,3 +41,16 @@ milliseconds. The gain should be larger where round trips are longer or the hedg
 - Oracle's builds lack it, and so keep G1.
 
 G1's goal stays at 20 ms. At 50 ms an import's pauses halved, but the peak mix had pauses of over 100 ms rather than 35.
+
+## Again, with query threads
+
+Three servers on five cores, 3 million items, `-Xmx4g`, the mix at 30,000 a second for 20 s after 40, one run each on each of two machines. The second machine's host was busy.
+
+| Collector | Query p99, ms | Write p99, ms | Longest pause, ms | CPU, µs | Resident, GB |
+|---|---|---|---|---|---|
+| G1 | 8.5; 1,220 | 27; 356 | 40; 173 | 122; 96 | 2.2; 2.3 |
+| G1 with a goal of 5 ms | -; 14 | -; 69 | -; 58 | -; 124 | -; 2.4 |
+| Generational Shenandoah | **4.4; 52** | 26; 145 | 2; 2 | 130; 140 | 4.2; 4.1 |
+| ZGC | 9.3; - | 122; - | | 132; - | 4.2; - |
+
+Shenandoah halves the tail of queries here, and cut it from 103 ms to 33 [near the limit of 32 cores](query-threads.md#what-limits-32-cores). It still takes the whole heap, which cold data needs for the page cache, so G1 stays the default.
