@@ -2,7 +2,7 @@ package dev.meander.cli;
 
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.Format;
-import dev.meander.transfer.ItemWriter;
+import dev.meander.transfer.PageWriter;
 import dev.meander.transfer.WholeFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -69,9 +69,9 @@ final class ExportCommand extends ClientCommand {
         Format chosen =
                 Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise);
         boolean table = chosen == Format.CSV || chosen == Format.TSV;
-        ItemWriter writer = ItemWriter.of(chosen, packed, !table || client.anyHasFields(layers));
+        PageWriter writer = new PageWriter(chosen, packed, !table || client.anyHasFields(layers));
         client.export(layers, page -> {
-            page.forEach(writer::write);
+            writer.accept(page);
             written.addAndGet(page.size());
         });
         writer.finish();

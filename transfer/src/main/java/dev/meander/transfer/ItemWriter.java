@@ -22,20 +22,29 @@ import tools.jackson.core.io.NumberOutput;
 public interface ItemWriter {
     void write(Item item);
 
+    void flush() throws IOException;
+
     /** Ends the document and flushes it. Left out after a failure, so that a part of a GeoJSON file does not parse. */
-    void finish() throws IOException;
+    default void finish() throws IOException {
+        flush();
+    }
 
     /** {@code withFields} says whether a table has columns for fields and time left. Without them it refuses items that need them. */
     static ItemWriter of(Format format, OutputStream out, boolean withFields) {
+        return of(format, out, withFields, false);
+    }
+
+    /** {@code continued}: another writer has written the document's start, and at least one item. */
+    static ItemWriter of(Format format, OutputStream out, boolean withFields, boolean continued) {
         return switch (format) {
-            case CSV -> table(',', out, withFields);
-            case TSV -> table('\t', out, withFields);
-            case GEOJSON -> features(out);
+            case CSV -> table(',', out, withFields, continued);
+            case TSV -> table('\t', out, withFields, continued);
+            case GEOJSON -> features(out, continued);
             case JSONL -> lines(out);
         };
     }
 
-    private static ItemWriter table(char separator, OutputStream out, boolean withFields) {
+    private static ItemWriter table(char separator, OutputStream out, boolean withFields, boolean continued) {
         CsvWriter csv = CsvWriter.builder()
                 .fieldSeparator(separator)
                 .quoteStrategy(new QuoteStrategy() {
@@ -47,7 +56,9 @@ public interface ItemWriter {
                 .lineDelimiter(LineDelimiter.LF)
                 .build(out);
         List<String> header = List.of("layer", "id", "lat", "lon", "value", "fields", "ttl_s");
-        csv.writeRecord(withFields ? header : header.subList(0, 5));
+        if (!continued) {
+            csv.writeRecord(withFields ? header : header.subList(0, 5));
+        }
         return new ItemWriter() {
             @Override
             public void write(Item item) {
@@ -68,7 +79,7 @@ public interface ItemWriter {
             }
 
             @Override
-            public void finish() throws IOException {
+            public void flush() throws IOException {
                 csv.flush();
             }
         };
@@ -87,16 +98,16 @@ public interface ItemWriter {
             }
 
             @Override
-            public void finish() {
+            public void flush() {
                 json.flush();
             }
         };
     }
 
-    private static ItemWriter features(OutputStream out) {
-        JsonGenerator json = generator(out).writeRaw("{\"type\":\"FeatureCollection\",\"features\":[");
+    private static ItemWriter features(OutputStream out, boolean continued) {
+        JsonGenerator json = generator(out).writeRaw(continued ? "" : "{\"type\":\"FeatureCollection\",\"features\":[");
         return new ItemWriter() {
-            private String separator = "\n";
+            private String separator = continued ? ",\n" : "\n";
 
             @Override
             public void write(Item item) {
@@ -108,6 +119,11 @@ public interface ItemWriter {
                 writeName(json, item);
                 writeValue(json, item);
                 json.writeEndObject().writeEndObject();
+            }
+
+            @Override
+            public void flush() {
+                json.flush();
             }
 
             @Override
