@@ -139,7 +139,7 @@ final class Sketches {
     static long[] name(byte[] entry, int at) {
         long[] words = new long[NAME_WORDS];
         for (int i = 0; i < entry[at]; i++) {
-            words[i / Long.BYTES] |= (long) entry[at + 1 + i] << Byte.SIZE * (i % Long.BYTES);
+            words[i / Long.BYTES] |= (long) entry[at + 1 + i] << (Byte.SIZE * (i % Long.BYTES));
         }
         return words;
     }

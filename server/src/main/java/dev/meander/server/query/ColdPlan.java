@@ -98,7 +98,7 @@ final class ColdPlan {
             return;
         }
         double meters = centre == null ? 0 : centre.minDistanceMeters(keys);
-        if (centre != null && area instanceof Circle ? meters <= centre.radiusMeters() : area.meets(keys)) {
+        if ((centre != null && area instanceof Circle) ? meters <= centre.radiusMeters() : area.meets(keys)) {
             pieces.add(new Piece(range, keys, meters));
         }
     }
