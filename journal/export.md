@@ -46,6 +46,18 @@ Ranges take turns a page at a time. A file in strict key order would be imported
 - **A server that could not checkpoint held a page for ever**, while it answered pings. It now refuses after 3 s.
 - Looking for separators with Guava's `CharMatcher` was 83 of the 273 samples of writing CSV. Four calls of `indexOf` replaced it.
 
+## Speed
+
+A backup of 10 million items from nine servers went from 1.0 million a second to 1.5 to 1.7 with two threads, and query p99 beside it from 1.1 to 2.0 times its own. Eight threads give 1.7 to 2.3 million, at 4.7 times. So 2 million with p99 at most doubled is still **missed**.
+The limit at two threads was not found; the command's four threads take about 0.6 µs an item on each side of their queue.
+
+A CSV export of 3 million items, in alternating pairs on a busy machine, in thousands a second:
+
+| Change | Before | After | |
+|---|---|---|---|
+| Syncing the file in the background, every 32 MB | 562, 604, 657, 450 | 511, 689, 560, 580 | No gain. Not kept, and in no commit. |
+| Formatting pages on four threads | 544, 639, 500, 375 | 664, 786, 692, 543 | Kept |
+
 ## Copies of ranges
 
 A snapshot was whole in memory at both ends. Sending run files was the other idea, but a run holds all ranges of a server and a range lies in many runs, so there is no file to send. The
