@@ -60,6 +60,8 @@ why a home with a bad block is not used at all.
 - *The sound half of a damaged home can be used.* The plan judged each part of a logged split by itself, and the rebuild, which replays the whole copy, refused
   it. One seed in 48,000 stopped there, and would have every time.
 - *Some server always answers.* When every disk is given up, all servers restart at once, and the census found none.
+- *A server that is given up can always join again.* The founder may have been started with no `--join`. `meander check` met that when its first fault
+  paused that very server. It now keeps the addresses from its last map, for as long as its process runs.
 - *Sorting the evidence by name is cheap enough.* It was three quarters of the coordinator's samples. Grouping by the names' hash, as pages
   come in, took a look at a million items from 15 s of user CPU to 10.
 
