@@ -26,6 +26,7 @@ final class Starvation {
     private final Loop loop;
     private final long tickNanos;
     private long lastNanos;
+    private double lateNanos;
     private double delayNanos;
     private long starvedNanos = Long.MIN_VALUE / 2;
     private boolean straggling;
@@ -38,7 +39,9 @@ final class Starvation {
 
     /** {@code peerDelays} are those of the peers that could lead in its place. */
     void tick(long nowNanos, LongStream peerDelays) {
-        if (nowNanos - lastNanos - tickNanos < PUNCTUAL_NANOS) {
+        long late = nowNanos - lastNanos - tickNanos;
+        lateNanos = smoothed(lateNanos, late);
+        if (late < PUNCTUAL_NANOS) {
             add(0);
         } else {
             // A loop does not sleep while it has a task.
@@ -68,11 +71,19 @@ final class Starvation {
     }
 
     private void add(long sampleNanos) {
-        delayNanos += (Math.clamp(sampleNanos, 0, MAX_SAMPLE_NANOS) - delayNanos) * WEIGHT;
+        delayNanos = smoothed(delayNanos, sampleNanos);
     }
 
+    private static double smoothed(double mean, long sampleNanos) {
+        return mean + (Math.clamp(sampleNanos, 0, MAX_SAMPLE_NANOS) - mean) * WEIGHT;
+    }
+
+    /**
+     * For peers to compare theirs with. A starved server may wait for the processor between passes rather than in them,
+     * so one whose ticks are all very late, for whatever reason, gives a figure that makes nobody a straggler.
+     */
     long delayNanos() {
-        return (long) delayNanos;
+        return (long) Math.max(delayNanos, lateNanos / (TIMES_THE_PEERS - 1));
     }
 
     boolean isStraggling() {

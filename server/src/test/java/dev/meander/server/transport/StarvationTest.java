@@ -42,6 +42,14 @@ class StarvationTest implements Loop {
     }
 
     @Test
+    void aPeerWhoseTicksAreAllLateIsNoMeasure() {
+        run(50, 500, 0, 0, 0);
+        long peerMs = starvation.delayNanos() / MS;
+
+        assertThat(run(50, 500, 500, peerMs, peerMs)).isFalse();
+    }
+
+    @Test
     void aStragglerThatTheMajorityNeedsCarriesOn() {
         assertThat(run(5, 80, 60, 0, 0)).isTrue();
         assertThat(run(1, 80, 60, 0)).isFalse();
