@@ -91,12 +91,18 @@ class GoodputScenarioTest {
         assertThat(victim.ranges()).noneMatch(local -> local.leading());
 
         mend.run();
-        offer(capacity / 2, 3);
-        stage.cluster.await(
-                "its leases",
-                12,
-                () -> victim.node().groundReplicas().stream()
-                        .allMatch(replica -> replica.mayAnswer(victim.loop().nanos())));
+        // Under the same load, it has the log of those 11 s to catch up on, in as long again, and must then run well
+        // for 4 s.
+        int seconds = 0;
+        for (;
+                seconds < 16
+                        && !victim.node().groundReplicas().stream()
+                                .allMatch(replica ->
+                                        replica.mayAnswer(victim.loop().nanos()));
+                seconds++) {
+            offer(capacity / 2, 1);
+        }
+        assertThat(seconds).isLessThan(16);
         offer(capacity / 2, 2);
         assertThat(errors).isEmpty();
         end();
