@@ -103,4 +103,55 @@ Three servers, 1,000 operations a second; two were frozen in turn and the third 
 | 1200, 10 | 1,343 to 1,409 | 240 | |
 | 1200, 6 | 1,319 to 1,368 | 28 | 0, 18, 286 |
 
-The last row meets the aim of 1.5 s. The defaults are unchanged: it dropped nine times the readers when starved, and has had only this one run.
+The last row meets the aim of 1.5 s, but dropped nine times the readers when starved. [Another way](failing-servers.md) became the default.
+
+## The size of an entry
+
+At 50,000 moves a second a pulse of 2 ms has 100 writes for some 50 ranges. Each entry costs up to ten messages and their turns, however small. A profile on a busy machine gave 88 µs a move:
+
+| Part | µs | Its floor |
+|---|---|---|
+| Applying on three replicas, with parsing | 31 | 17 on one thread, with large entries |
+| Waking the threads that apply, and waiting | 6 | 0 |
+| Sockets and waits of the loop | 7 | Falls with the number of rounds |
+| The rest of the loop: messages, Raft, turns | 23 | No part is over 3 |
+| The log's thread | 9 | 2 at full load |
+| Checkpoints and merges | 10 | Set by the space that dead rows may take |
+
+Applying and checkpoints alone pass 25 µs. All parsing and writing of messages is about 8, so keeping a batch as its bytes was again not built.
+
+Switches took turns of 2 s on an idle machine, with three servers of six cores and 2 million items. Each cell is the median of three runs: the µs an operation of the loop, its helpers and the log, and write p99 in ms.
+
+| Pulse | A thread for each | 45,000 moves | 90,000 moves | The mix at 180,000 |
+|---|---|---|---|---|
+| 2 ms | 6 KiB, as it was | 69.8: 19 | 44.2: 48 | 17.4: 41 |
+| 4 ms | 6 KiB | 63.0: 25 | 41.6: 44 | 15.4: 45 |
+| 8 ms | 6 KiB | 54.1: 33 | 37.4: 126 | 12.9: 47 |
+| 4 ms | **24 KiB** | 55.2: 29 | 38.7: 50 | 13.9: 45 |
+| 4 ms | No threads | 54.9: 27 | 32.0: 277 | 13.5: 53 |
+| 4 ms, and no early commit | 6 KiB | 64.3: 24 | 43.3: 49 | 15.2: 44 |
+
+At half load the threads cost 13 µs to spare the loop 5, so they now start at 24 KiB. A longer pulse costs 6 ms of p99 at half load and nothing at full load. The loop is over 80% busy at both, so that cannot
+choose the period; the time that entries take does. The rule as shipped was not timed by itself.
+
+No switch moves the mix's p99. Each server's collector stops it for 5 to 13 ms every 0.7 s, and a write needs all three.
+
+## Syncing on the loop
+
+Nine servers at 950 operations a second each, on a busy machine, with switches in turn. CPU for an operation, and write p99:
+
+| | µs | ms |
+|---|---|---|
+| As shipped | 554 | 18 |
+| A pulse of 4 ms | 559 | 17 |
+| Leaders sync before they send | 518 | 23 |
+| The loop syncs the log itself | 478 | 19 |
+| Both of the last two | 464 | 25 |
+
+The loop's own sync saves two wake-ups for each, and 14%. We left it out: a slow disk would stop heartbeats and leases, and on one or two cores searches too. Even both together are far from half.
+
+## The stadium's notes
+
+With 32,000 moves a second into one cell, and then onto a point in it, 285,000 calls failed on a busy machine, and the loops stood still for 1.5 s in `Notes.splitOff`. The crowd's pieces had merged after 20 s, with the notes that
+last 30, and each merge starts that time again. A split into sixteen then copied all remaining notes for each part. A split now sorts them in one pass, and ground with over 4 MiB of notes does not merge. The two were timed together: no call
+failed in the measured time of six crowds on an idle machine.
