@@ -35,7 +35,7 @@ Homes keep up to half of the memory while the ground can give, since their byte 
 
 ## Measured
 
-`ITEMS=4000000 bench/measure homes` at 3571eaf, a variant of 33c791c, on a quiet 32-core machine; one run. Cold is 57 MB of memory for 240 MB of homes and more of ground, with the runs kept out of the
+`ITEMS=4000000 bench/measure homes` at e623179, with switches for the import's variants that are in no commit, on a quiet 32-core machine; one run. Cold is 57 MB of memory for 240 MB of homes and more of ground, with the runs kept out of the
 page cache, from 8 s after a restart. No write failed.
 
 | Moves a second | In memory, p50 and p99 | Cold | Servers' CPU for a move, µs |

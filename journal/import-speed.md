@@ -63,7 +63,7 @@ later run of f133400 gave 168,000, and side by side on four cores each, the newe
 ## A million a second into three servers
 
 Missed by a factor of four. With three servers each loop handles every row twice, for its home and its ground. These are single runs of 6 million rows with random ids, in this order, on a quiet 32-core
-machine at 3571eaf, a variant of 33c791c. Homes by then had one way to apply an entry, so followers fill their tables too.
+machine at e623179, with switches for the import's variants that are in no commit. Homes by then had one way to apply an entry, so followers fill their tables too.
 
 | Variant | Items a second | One server's CPU, s |
 |---|---|---|
