@@ -1,0 +1,127 @@
+# The journal
+
+One entry for each design decision or investigation: the problem, what was tried, and what failed. Figures are as each entry
+recorded them, often from single runs on a shared machine. [Performance](../docs/performance.md) has the current ones.
+
+## Moves, consensus and leases
+
+| Entry | Verdict |
+|---|---|
+| [Moving an item](move-protocol.md) | A home orders each item's changes; a move arrives, then departs leaving a note for queries to chase. A model of 7.2 million states gave no wrong answer. |
+| [Consensus](consensus.md) | Our own Raft, without I/O: JRaft and Ratis spend five to seven threads on a group, and MicroRaft diverged in 67 of 3,000 fault runs. |
+| [Any replica answers](any-replica-reads.md) | Every replica gets a lease, and writes wait for all holders. With staggered placement, a modelled 1 km search touches 1.30 servers, not 3.08. [Pledges](pledges.md) replaced the renewals of steady ranges. |
+| [Pledges](pledges.md) | One epoch for each pair of servers renews all their leases: an idle server takes 1.55% of a core, not 5.5%. [Failing servers](failing-servers.md) shortened its 2 s lease. |
+| [Stopped clocks](stopped-clocks.md) | A lease must also hold by the caller's clock. Hidden pauses gave a stale answer in 4 of 6 tries, and now in none. Open if both machines stop. |
+| [Taking `server/range` apart](range-package.md) | Moves and merges became functions of the descriptor. The largest cycle fell from 24 classes to 6, for about 1,060 more lines. |
+
+## The index and searches
+
+| Entry | Verdict |
+|---|---|
+| [Coverings](covering.md) | A 4 by 4 grid on each cube face takes 0.4 µs, where S2's coverer takes 11 to 29. |
+| [Scan blocks](scan-blocks.md) | Blocks of up to 64 rows under a tree of boxes. The Vector API gained nothing on whole searches. [Columns](columns.md) replaced the block's layout. |
+| [Columns](columns.md) | A block is columns in one reused array: 10,000 results without values take the index 77 µs, not 295. [Packs](packs.md) replaced its headers and ids. |
+| [Packs](packs.md) | Blocks store rows as replies carry them: 20.6 bytes an item, not 39.9, and about half the server CPU for 10,000 results. Long random ids gain far less. |
+| [Fields, pages and polygons](fields.md) | The scan filters, with a summary in each node: 2.5 to 6.1 times less CPU than PostGIS, against an aim of 10. Polygons are limited to 2,000 vertices. |
+| [Query threads](query-threads.md) | Threads with a lock for each range, not shards: three servers carry 180,000 operations a second, up from 45,000; 380,000 was missed. One wrong answer found and fixed. |
+| [Unhindered searches](unhindered-searches.md) | A merge joins the two indexes in memory, and searches go on through it: failed queries fell from 23,862 to 0. |
+| [Streaming](streaming.md) | Pages of 256 KiB, and a first reply needs only the incomplete notes (none at all was shown wrong). [Chosen ids](chosen-ids.md) replaced its 77-bit table of names. |
+| [Ids chosen to collide](chosen-ids.md) | A crafted pair of ids could silently drop an item. Names now get a keyed 128-bit SipHash, at 131 ns a name in a large answer, not 93, and a page may end inside a key. |
+
+## Writes
+
+| Entry | Verdict |
+|---|---|
+| [Notes and rounds](notes-and-rounds.md) | Notes became packed pages with no index, and rounds were spaced: 109 µs an operation, not 117, with slower writes. [One wait](write-cost.md) removed the spacing. |
+| [Packets](packets.md) | Followers commit by their own sync, and a home feeds one lazily: 6.9 batches a write on a slow network, not 17.8, in the simulator. [One wait](write-cost.md) removed its pace. |
+| [Cost and tail of a write](write-path.md) | The profile is flat; the tail came from untouched heap, merges and deletions of runs, and needless splits. [The pulse](pulse.md) replaced its pace and spacing of syncs. |
+| [The pulse](pulse.md) | All leaders propose together every 2 ms: a move costs an eighth less, but the p99 of 15 ms was missed. [One wait](write-cost.md) made it the only timer, and revisits its period. |
+| [One wait for a batch](write-cost.md) | The pulse alone replaces four timers: a simulated median of 13.7 ms, not 25.6. Half the CPU at thin load, and 25 µs a move, were missed. |
+| [Anchors](anchors.md) | **Built, not shipped.** One commit for a short move halves the median write, but saves 9% of the mix's CPU against an aim of 50%, and breaks drops, exports and cold ground. |
+| [Patches, expiry and drops](patches.md) | The home logs a patch and the ground fills in the rest: 6,000 `GEOADD`s a second on one member, not 7. Homes log expiries as deletes. Dropping that way took 155 s for 10 million items, and [drops by range](../docs/architecture.md) replaced it. |
+| [Timeouts and stamps](timeouts-and-stamps.md) | Timeouts follow the cluster's lease, versions may lead the clock by 0.8 s at most, and pending values are no longer written at every checkpoint. |
+
+## Overload and failing servers
+
+| Entry | Verdict |
+|---|---|
+| [Slow ground](slow-ground.md) | A slow range costs only its own writers: without a majority it is sent 79 requests, not 1,117. [Admission](admission.md) replaced its rules for refusing. |
+| [Write windows](write-windows.md) | A window for each link, and resends earned by saves: refusals fell tenfold on real processes, but no more was saved. [One retry budget](hedging-on-silence.md#one-retry-budget-one-failure-detector) replaced the rule for resends. |
+| [Admission](admission.md) | One rule replaces three: each finished write earns target / wait. Simulated p99 at three times capacity is 1.2 s, not 2.3. Credits from the receiver were built, and did worse. |
+| [A client under overload](client-overload.md) | Start a bounded number of reads a pass: 57,400 done a second, not 34,900. [One retry budget](hedging-on-silence.md#one-retry-budget-one-failure-detector) replaced its separate ones, and [read overload](read-overload.md) lowered the bound. |
+| [Reads at three times capacity](read-overload.md) | A thread keeps at most 1,024 reads at the servers, which refuse after 50 ms. Eight runs of nine keep 90% of capacity; cold clients can still refuse calls. |
+| [The tail through a failure](tail-through-failures.md) | The causes were a hedge delay stuck at 250 ms and the burst of held writes. Frozen p99 fell from 16-27 ms to 11-18, and still often missed three times calm. |
+| [Failing servers](failing-servers.md) | A server starved of processor time steps aside, and three idle-machine runs refused no write. A lease of 1,350 ms cuts the wait for a dead server from 2.25 s to 1.5. |
+| [Broken links](broken-links.md) | Calls go round through a third server: violations on six real servers fell from 714 to 0. |
+
+## Client, gateway and network
+
+| Entry | Verdict |
+|---|---|
+| [Routing and hedging](routing-and-hedging.md) | Steer reads from slow servers, and hedge: p99 beside a frozen one was 3 to 20 ms, and 161 without hedges. [Hedging on silence](hedging-on-silence.md) replaced the trigger. |
+| [Hedging on silence](hedging-on-silence.md) | Hedge when a server is silent, not when a read is slow: a 1 km search touches 1.00 servers, not 1.09. One retry budget replaces the others. |
+| [Client threads](client-threads.md) | A call goes to the first thread that keeps up: 40 to 48 µs an operation once warm, where seven clients took 90. One or two cores cost 4 to 8% more. |
+| [The network](network.md) | One write to each link in each pass: 32 requests that share a link cost about 1 µs each, and a lone one 14. No codec of our own. |
+| [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
+
+## Storage and memory
+
+| Entry | Verdict |
+|---|---|
+| [Storage](storage.md) | Packed runs cost 0.95 µs a row, and RocksDB 3.46; the log checks each sector. [A manifest](damage.md#rocksdb-goes) replaced the rest of RocksDB, and [sweeps](sweeps.md) the whole merge. |
+| [Checkpoints](checkpoints.md) | One atomic cut through the server retires the whole log, and makes splits, merges and snapshots atomic. Snapshots have since [left memory](export.md#copies-of-ranges). |
+| [Sweeps](sweeps.md) | The whole merge runs in slices: the slowest checkpoint takes 29 ms, not 2,800, for 56% more bytes written a move. |
+| [Home rows](home-rows.md) | A home's row takes 38 bytes, not 52. With columns, a copy takes 83 bytes beyond its id and value, not 154. |
+| [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. |
+| [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
+| [The garbage collector](collector.md) | Shenandoah on machines of one or two cores, with pauses of at most 10 ms where G1's reached 113. G1 elsewhere, since Shenandoah takes the whole heap. |
+
+## Damage and recovery
+
+| Entry | Verdict |
+|---|---|
+| [Old disks and empty folders](old-disks.md) | Two losses reproduced and fixed: a beat logged each second decides who may vouch, and a replaced disk may come back. A copy from within about 2 s of a cut can still pass. |
+| [Damage](damage.md) | A bad block costs a replica its rows, not a server its disk: it keeps voting, and takes a snapshot. A manifest replaces RocksDB. |
+| [Recovery](recovery.md) | A coordinator that keeps nothing founds new ranges from the best copies. Snapshots of different moments can still lose movers: 988 of a million items in one run. |
+
+## Import, export and backup
+
+| Entry | Verdict |
+|---|---|
+| [Importing a file](import.md) | Order without a map of ids, a layout from 30,000 sampled rows, and TSV quotes judged cell by cell. [Import speed](import-speed.md) supersedes its rates. |
+| [Import speed](import-speed.md) | New items bypass the index: nine servers went from 247,000 items a second to 488,000. A million a second into three was missed by a factor of four. |
+| [Backup](backup.md) | Parts are slices of the homes' keys. Two threads are the default, as eight took query p99 from 2.7 ms to 17.2. [Export](export.md) supersedes its reading and its speeds. |
+| [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
+
+## Placement, surges and scale
+
+| Entry | Verdict |
+|---|---|
+| [Placement](placement.md) | Staggered territories, kept by one score. In the model of 30 cities on 400 servers, a 1 km search touches at worst 1.56 servers, against 2.00 contiguous and 36.3 scattered. |
+| [Machines and cores](machines.md) | Shares follow cores, and replicas avoid sharing a machine: the busiest core carries 1.25 times the mean, not 2.99, in the model. Not run on mixed real machines. |
+| [The stadium](stadium.md) | A surge is the work that a range's size does not explain. Spreading failed on decoding notes: filtering them first cut 202,013 failed queries to 1,058. Continued in the next entry. |
+| [A surge on saturated servers](saturated-surge.md) | Earlier splits, shared leads and calls in bursts: 400 modelled servers took 32,000 writes a second in one cell with no failure. Searches that need every piece cannot be spread. |
+| [The control range](control-range.md) | Only the roster and the expected import are replicated. Each server pulls the map from three peers, and planning runs beside the loop. |
+| [A slow control leader](slow-control.md) | Raft's messages queued behind reports. With both paced by size, 1,000 simulated servers keep one leader, where one fell every 7 s. That this caused the real failure is unproved. |
+| [A thousand simulated servers](simulated-scale.md) | The control leader stays under half a core, mostly by measuring better, with a quarter of the messages. A layout by tree takes 37 s, not 70; [slow control](slow-control.md) has later times. |
+| [On separate machines](scale.md) | 400 servers held 380,000 operations a second for five minutes with no failure, at a query p99 of 26 ms. The layout at 1,000 failed. |
+
+## Running a cluster
+
+| Entry | Verdict |
+|---|---|
+| [Starting processes](launching.md) | `--init` founds only when every other listed server says that it has no cluster. A wait for health accepts only fresh reports; [upgrades](upgrades.md#what-the-first-roll-showed) adds catching up. |
+| [Mixing releases](upgrades.md) | Every message, log batch and checkpoint carries the cluster version, at 3 bytes a message, and the operator raises it. No roll gave a wrong answer. |
+| [Signals](signals.md) | Readiness needs a peer's answer, unknown figures are left out and not shown as zero, and timing a query costs about 70 ns. |
+
+## Checking and measuring
+
+| Entry | Verdict |
+|---|---|
+| [The simulator](simulator.md) | Reads are judged item by item. It found a lost write at seed 3,032; of 100,160 later seeds six failed, none with a wrong answer or a loss. |
+| [Checking from outside](outside-check.md) | `meander check` judges a record of real processes under 29 kinds of fault. It found a get that outlasted its timeout, and old values after `recover`, among others. |
+| [What a reading found](review.md) | Faults that the seeds missed, since fixed: any disk error emptied a server, a restarted follower could read stale, and requests lacked bounds. |
+| [Other systems' bugs](known-bugs.md) | 30 known bugs and hazards, and five faults of MicroRaft, each with its test or the reason that it cannot happen. We had two of them. |
+| [Checked load](checked-load.md) | The bench computes its data, logs its writes and judges afterwards: 429 ns to draw an operation among 200 million items. |
+| [The baseline](baseline.md) | The first commit to do the whole job: query p99 of 3.2 ms at 5,000 operations a second. It can lose a write, and is kept only for comparison. |
+| [Tuning](tuning.md) | Less inlining (109 µs an operation, not 122), reads from any replica, and G1. [Collector](collector.md) revisits G1; [pledges](pledges.md), then [failing servers](failing-servers.md), replaced its 1,200 ms lease. |
