@@ -117,6 +117,26 @@ class WriteTest {
     }
 
     @Test
+    void aServerThatIsElectedWhileTheOthersAreAskedIsAskedAgain() {
+        leader.refuse(WRITE, Code.UNAVAILABLE, 1);
+        cluster.server(3).replyDelayNanos = 20 * MS;
+        CompletableFuture<Outcome> write = client.write(put("x", "1"));
+        while (cluster.server(3).received(WRITE).isEmpty()) {
+            cluster.loop.runFor(MS);
+        }
+
+        // Another call brings the news of the term before the last refusal comes.
+        cluster.place(Span.HOMES, 1, 2, 3);
+        Failure news = Wire.failure(Code.MISROUTED, "news").toBuilder()
+                .addHints(cluster.truth.route(Key.FIRST_HOME).hint())
+                .build();
+        leader.once(LOCATE, (request, serve) -> Message.newBuilder().setFailure(news));
+        var unused = client.get("a", "y");
+
+        assertThat(cluster.loop.await(write).saved()).isTrue();
+    }
+
+    @Test
     void aRefusalLongAgoDoesNotKeepAWriteFromTheLeader() {
         leader.refuse(WRITE, Code.MISROUTED, 1);
         cluster.server(2).refuse(WRITE, Code.INVALID, 1);

@@ -51,7 +51,10 @@ public final class LeaderSearch {
 
     /** The server gets another chance in this round only if a newer term than the route's names it. */
     public void refusedBy(Peer peer, Route route) {
-        term = Math.max(term, route.hint().getTerm());
+        // Another server's refusal must not use up the chance of a leader that the map has only just named.
+        if (peer.server.getId() == route.hint().getLeader()) {
+            term = Math.max(term, route.hint().getTerm());
+        }
         if (!tried.contains(peer)) {
             tried.add(peer);
         }
