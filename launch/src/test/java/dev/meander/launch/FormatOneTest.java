@@ -25,12 +25,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Users have folders like these. If one stops opening, change the code and never the archive. */
 class FormatOneTest {
-    private static final Path ARCHIVES = Path.of("src/test/resources");
+    static final Path ARCHIVES = Path.of("src/test/resources");
 
     @Test
     void aKilledServersFolderOpensWithEveryItem(@TempDir Path dir) throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
-        assertOpens(cluster, unpack("format-1.zip", cluster));
+        assertOpens(cluster, unpack("format-1.zip", 1, cluster));
     }
 
     @ParameterizedTest
@@ -43,7 +43,7 @@ class FormatOneTest {
             })
     void soDoesOneThatExpectsAnImport(String archive, @TempDir Path dir) throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
-        List<Item> items = unpack(archive, cluster);
+        List<Item> items = unpack(archive, 1, cluster);
         Path data = cluster.folder("n1").resolve("data");
         assertThat(contents(data.resolve("log"))).contains(stored(SampleFolder.LATE_IMPORT));
         assertThat(contents(data.resolve("catalog")))
@@ -53,7 +53,7 @@ class FormatOneTest {
     }
 
     /** Returns the items that the folder's server had acknowledged. */
-    private static List<Item> unpack(String archive, LocalCluster cluster) throws IOException {
+    static List<Item> unpack(String archive, int format, LocalCluster cluster) throws IOException {
         Path folder = cluster.folder("n1");
         List<Item> items;
         try (FileSystem zip = FileSystems.newFileSystem(ARCHIVES.resolve(archive))) {
@@ -61,13 +61,13 @@ class FormatOneTest {
             SampleFolder.copy(zip.getPath("folder"), folder);
         }
         assertThat(items).hasSize(SampleFolder.ITEMS);
-        assertThat(folder.resolve("data/format")).content().startsWith("meander data format 1 ");
+        assertThat(folder.resolve("data/format")).content().startsWith("meander data format " + format + " ");
         assertThat(contents(folder.resolve("data/log"))).contains(SampleFolder.LATE);
         assertThat(contents(folder.resolve("data/runs"))).contains("b100").doesNotContain(SampleFolder.LATE);
         return items;
     }
 
-    private static void assertOpens(LocalCluster cluster, List<Item> items) throws IOException {
+    static void assertOpens(LocalCluster cluster, List<Item> items) throws IOException {
         try {
             cluster.start();
             assertHoldsExactly(cluster, items);

@@ -11,10 +11,13 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -31,6 +34,16 @@ final class SampleFolder {
 
     static final Place LATE_IMPORT = new Place(-33.8568, 151.2153);
 
+    /** Layers that are dropped, before the last checkpoint and after it. */
+    static final List<String> DROPPED = List.of("dropped-early", "dropped-late");
+
+    /** The layer of an item that was due a minute after the kill. */
+    static final String BRIEF = "brief";
+
+    /** The layer that was being written at the kill. Each item's value is its id. */
+    static final String BUSY = "busy";
+
+    private final Set<String> busyAcknowledged = ConcurrentHashMap.newKeySet();
     private final Map<List<String>, Item> items = new LinkedHashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -46,12 +59,17 @@ final class SampleFolder {
             }
             // Time for the splits, and their checkpoints.
             Thread.sleep(3000);
+            try (MeanderClient client = cluster.connect()) {
+                client.dropLayer(DROPPED.getFirst());
+            }
+            Thread.sleep(1500);
             cluster.stop();
             cluster.configure(Map.of("checkpoint.ms", "60000", "range.max-items", "1000"));
             cluster.start();
             try (MeanderClient client = cluster.connect()) {
                 sample.writeLate(client);
                 System.out.println(client.status().getRangesCount() + " ranges");
+                sample.killWhileWriting(client, cluster);
             }
         } finally {
             cluster.kill();
@@ -60,6 +78,7 @@ final class SampleFolder {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of(args[0]), Map.of("create", true))) {
             copy(cluster.folder("n1"), zip.getPath("folder"));
             Files.write(zip.getPath("items.json"), new JsonMapper().writeValueAsBytes(sample.items.values()));
+            Files.write(zip.getPath("busy.json"), new JsonMapper().writeValueAsBytes(sample.busyAcknowledged));
         }
     }
 
@@ -83,6 +102,9 @@ final class SampleFolder {
         for (int i = 10; i < 40; i++) {
             putAnywhere(client, "bikes", "b" + i);
         }
+        patch(client, "b60");
+        fill(client, DROPPED.getFirst());
+        fill(client, DROPPED.getLast());
         delete(client, DELETED.getFirst());
         announceImport(client, EARLY_IMPORT, 160);
     }
@@ -94,8 +116,43 @@ final class SampleFolder {
         for (int i = 0; i < 3; i++) {
             put(client, "late", "b" + i, 1.3048, 103.8744, LATE.getBytes(UTF_8));
         }
+        patch(client, "b61");
+        client.dropLayer(DROPPED.getLast());
+        client.write(Write.put(BRIEF, BRIEF, 5, 5, new byte[0]).ttl(Duration.ofMinutes(1)));
         delete(client, DELETED.getLast());
         announceImport(client, LATE_IMPORT, 3500);
+    }
+
+    private void killWhileWriting(MeanderClient client, LocalCluster cluster) throws InterruptedException {
+        ProcessHandle server = cluster.process("n1").orElseThrow();
+        for (int i = 0; i < 400; i++) {
+            String id = "w" + i;
+            var _ = client.async()
+                    .write(Write.put(BUSY, id, random.nextDouble(-90, 90), i % 180, id.getBytes(UTF_8)))
+                    .thenRun(() -> busyAcknowledged.add(id));
+            Thread.sleep(Duration.ofNanos(200_000));
+        }
+        server.destroyForcibly();
+        Thread.sleep(500);
+        System.out.println(busyAcknowledged.size() + " of the last 400 writes were acknowledged");
+    }
+
+    private void fill(MeanderClient client, String layer) {
+        for (int i = 0; i < 20; i++) {
+            client.put(layer, "d" + i, random.nextDouble(-90, 90), random.nextDouble(-180, 180), new byte[8]);
+        }
+    }
+
+    /** Moves it far, and gives it a field. Its value stays. */
+    private void patch(MeanderClient client, String id) {
+        Item old = items.get(List.of("bikes", id));
+        Map<String, Object> fields = Map.of("patched", true);
+        long version = client.write(
+                        Write.patch("bikes", id).at(-old.lat(), -old.lon()).fields(fields))
+                .version();
+        items.put(
+                List.of("bikes", id),
+                new Item("bikes", id, -old.lat(), -old.lon(), old.value(), version, fields, null));
     }
 
     /** A sample of one point gives nowhere to cut, so no split follows to force a checkpoint. */

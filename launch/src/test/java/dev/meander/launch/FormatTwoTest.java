@@ -1,0 +1,78 @@
+package dev.meander.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Item;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.Search;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Users have folders like this. If it stops opening, change the code and never the archive. */
+class FormatTwoTest {
+    private static final String ARCHIVE = "format-2-0.3.0.zip";
+    private static final Search EVERYWHERE = Search.circle(0, 0, 21_000_000);
+
+    @Test
+    void aFolderThatWasKilledMidWriteOpensWithItsFieldsDeadlinesAndDrops(@TempDir Path dir) throws IOException {
+        LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
+        List<Item> items = FormatOneTest.unpack(ARCHIVE, 2, cluster);
+        try {
+            cluster.start();
+            try (MeanderClient client = cluster.connect()) {
+                assertLastWritesAreWholeOrAbsent(client);
+                assertDeadlinesHold(client);
+                assertThat(client.layers().keySet()).doesNotContainAnyElementsOf(SampleFolder.DROPPED);
+                assertThat(client.search(EVERYWHERE.where("ok=true")).items())
+                        .isNotEmpty()
+                        .containsExactlyInAnyOrderElementsOf(items.stream()
+                                .filter(item -> item.fields().containsKey("ok"))
+                                .toList());
+                client.dropLayer(SampleFolder.BUSY);
+                client.dropLayer(SampleFolder.BRIEF);
+            }
+            FormatOneTest.assertOpens(cluster, items);
+        } finally {
+            cluster.kill();
+        }
+    }
+
+    private static void assertLastWritesAreWholeOrAbsent(MeanderClient client) throws IOException {
+        String[] acknowledged;
+        try (FileSystem zip = FileSystems.newFileSystem(FormatOneTest.ARCHIVES.resolve(ARCHIVE))) {
+            acknowledged = new JsonMapper().readValue(Files.readAllBytes(zip.getPath("busy.json")), String[].class);
+        }
+        List<Item> exported = new ArrayList<>();
+        client.export(List.of(SampleFolder.BUSY), exported::addAll);
+        assertThat(exported).allMatch(item -> item.text().equals(item.id()));
+        assertThat(exported.stream().map(Item::id)).contains(acknowledged);
+        // Those that the homes had logged, and the ground had not, are on their way.
+        assertThat(Starting.poll(
+                        Duration.ofSeconds(30),
+                        () -> client.count(EVERYWHERE.layers(SampleFolder.BUSY)) == exported.size()))
+                .isTrue();
+    }
+
+    private static void assertDeadlinesHold(MeanderClient client) {
+        // On a machine whose clock is behind the archive's, the item is not due yet.
+        assertThat(Starting.poll(
+                        Duration.ofSeconds(30),
+                        () -> client.get(SampleFolder.BRIEF, SampleFolder.BRIEF).stream()
+                                .allMatch(item ->
+                                        Objects.requireNonNull(item.timeLeft()).toSeconds() > 30)))
+                .isTrue();
+        assertThat(client.get("bikes", "b133").orElseThrow().timeLeft()).isGreaterThan(Duration.ofDays(365 * 50));
+        assertThat(client.get("bikes", "b123").orElseThrow().timeLeft()).isNull();
+    }
+}
