@@ -1,0 +1,54 @@
+# Cold ground: pages in place of ranges
+
+## The problem
+
+A range was in memory whole or not at all. With data at three times `memory.mb`, 500 small searches a second had a p50 of 545 ms
+([memory-budget.md](memory-budget.md)): each paid for a share of a 32 MB load.
+
+The roofline, for the nearest 20 with values of 1 KB: the answer is 22 KB, and its circle lies in about four stretches of the curve. So a search
+needs about four reads, whatever the format, and the disk's random reads divided by four bound the rate.
+
+## Options
+
+Only the first was built. The others were set aside on paper.
+
+| Option | For | Against |
+|---|---|---|
+| **Pages: any spans of a range in memory, each with an index of its own** | A range that fits is one page, so its searches run the same code as before. Nothing new is stored, so a restart rebuilds nothing. A page is built off the loop, and comes or goes in one step. | A page has all layers and all values. Searches over several pages must look for repeats. |
+| Leaves of the layers' trees that are either present or a reference into a file | Exact boxes and field summaries guide the search | The trees must be stored, or rebuilt by a scan at each start. Every merge of runs moves the references. A test at each leaf of the hot path. |
+| No cache: search the runs for each query, and rely on the page cache | Least memory of our own | Changes that are not checkpointed need a second index. A hot spot in a cold range pays for parsing at every search. |
+| Values in files of their own | Searches without values read less | The usual search wants them: twenty more reads in place of four, and a second kind of garbage to collect |
+| Pages off the heap | A resident size near `memory.mb` | `Columns` and `Packs` work on `byte[]`, and the Java 17 client shares `Packs`. Each page would need an exact release. Not attempted; it is the main thing left. |
+
+## How it came out
+
+- **Page borders are not fixed.** A read makes pages of what it fetched, widened to the blocks. A whole range is cut up only when the CLOCK hand
+  finds it in use, so a server with room never pays for pages.
+- **A search stops, and does not skip.** Skipping absent keys, as whole ranges were skipped, would send a nearest search through all that is cached, and answer
+  thousands of spans. It stops at the first absent keys that matter, and `ColdPlan` picks 2.5 times the answer's bytes, nearest first. That took 1.13 rounds a search.
+  Absent keys that cannot matter are reported as answered, so the client's tiling rule needed no change.
+- **Reads do not queue behind checkpoints.** They use the last commit's runs. That is right for any page that was clean when it left.
+- **Notes stay in memory.** They are stored at a range's first key, except after a merge. One replicated flag says which, so opening a range is one read.
+- **Marks.** Each checkpoint's run spans all keys, so a small read would fetch a block from each of up to 45 runs. Two bytes a row tell which have none of its keys. A Bloom filter cannot answer for a span.
+- **Layers.** Four bytes a block. Without them, a search for a layer that is not there read every block in its circle.
+- **Splits** need exact counts of their parts, which every replica must agree on. Loading the range for that would flush up to an eighth of the cache, so it is only read through.
+
+## Wrong guesses
+
+| Guess | What showed it | Change |
+|---|---|---|
+| Marks make the number of runs harmless | After a load, no row is dead and nothing sweeps. Six large runs each had rows everywhere: 10 reads a search. | While ground is read from the disk, rows newer than the last sweep count as dead. Then 6 reads, the scrub's among them. |
+| A search may wait four rounds for all it needs | 11 of 100 seeds with 16 KB for rows outlasted their notes | A search without a limit replies after one round, since its rows are final. Rows keep an eighth of the budget, and logs count for half of that at most. The three were changed together. |
+| One number for each range says when absent keys may be read | By reasoning, after slow moves on a busy machine: one dirty eviction makes every read of the range wait for a checkpoint | `UnstoredKeys` keeps the spans |
+| A search may ask for its range to be loaded if it fits | By reading: each fits by itself, so after a restart all were queued | Only the background fill loads ranges, the last used first |
+| An import's entry is blind or not as a whole | An import fell to reading pages midway: one late step made the next entry late | Only the late step reads |
+
+## What was kept of whole-range loading
+
+`Newcomers` was meant to go. Without it, an import of 6 million rows into three servers ran at 177,000 to 199,000 a second, against 224,000 and 235,000, and took 45% more
+processor time. `SpareArrays` stays because blocks are still on the heap. Dropping a layer still loads each range, so ranges still split at an eighth of the budget.
+
+## Tests
+
+Seeds with `memory.mb=1` now also draw a size for the disk's indexes, which leaves as little as 128 KB for values of up to 60 KB. `PagesTest` applies the same
+entries, late copies among them, to a whole range and to one that is evicted and read at random. Six rules of `sim/mutate` belong here.
