@@ -30,15 +30,18 @@ import org.jspecify.annotations.Nullable;
  * Room is made before a read begins.
  */
 final class Residency implements ReplicaHost.Memory {
-    private static final int MAX_READS = 2;
+    private static final int MAX_READS = 4;
 
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
 
     /** A guess at memory beyond ids and values, for rows that are not loaded yet. */
-    private static final int BYTES_PER_ITEM = 80;
+    private static final int BYTES_PER_ITEM = 40;
 
     private static final double FILL_TO = 0.8;
+
+    /** Leaves room for the estimates to be wrong, or ranges would be loaded and cut up in turn. */
+    private static final double ALL_FIT_IN = 0.9;
 
     /** However large the disk's indexes, this share of the budget is left for rows. */
     private static final double LEAST_ROWS_SHARE = 1.0 / 8;
@@ -84,6 +87,9 @@ final class Residency implements ReplicaHost.Memory {
     private long loadBytes;
 
     private long logBytes;
+
+    /** Whether every range would fit whole, as of the last tick. Pages are then only a stopgap, and far dearer for each row. */
+    private boolean allFit;
 
     /** The budget without the disk's indexes. */
     private long rowBudget;
@@ -195,7 +201,7 @@ final class Residency implements ReplicaHost.Memory {
     }
 
     private boolean fitsAmply(Replica replica) {
-        return used + loadBytes + estimate(replica.state().meta()) < rowBudget * FILL_TO;
+        return allFit || used + loadBytes + estimate(replica.state().meta()) < rowBudget * FILL_TO;
     }
 
     /** What a range's rows will take. */
@@ -216,13 +222,18 @@ final class Residency implements ReplicaHost.Memory {
         used = 0;
         logBytes = 0;
         homeBytes = 0;
+        long wholeBytes = 0;
         for (Replica replica : table.all()) {
+            wholeBytes += replica.state().resident()
+                    ? replica.state().memoryBytes()
+                    : estimate(replica.state().meta());
             used += replica.state().memoryBytes();
             homeBytes += replica.kind() == RangeKind.HOME ? replica.state().memoryBytes() : 0;
             logBytes += replica.raft().logBytes();
         }
         // Logs shrink only once they are applied or a snapshot is sent, so they must not take the room for that.
         used += Math.min(logBytes, rowBudget / 2);
+        allFit = wholeBytes + logBytes < rowBudget * ALL_FIT_IN;
         makeRoom(0);
         startReads();
         if (!importing) {
@@ -231,15 +242,17 @@ final class Residency implements ReplicaHost.Memory {
         fill();
     }
 
-    /** Of the ranges that fit, loads the one that was used last. */
+    /** Of the ranges that fit, loads those that were used last. */
     private void fill() {
-        if (reads > 0 || !wanted.isEmpty()) {
+        int free = (allFit ? MAX_READS : 1) - reads - wanted.size();
+        if (free <= 0) {
             return;
         }
         table.all().stream()
-                .filter(replica -> isLoadable(replica) && !imported.containsKey(replica))
-                .max(Comparator.comparingLong(replica -> replica.usedNanos))
-                .ifPresent(this::load);
+                .filter(replica -> isLoadable(replica) && !isAwaited(replica) && !imported.containsKey(replica))
+                .sorted(Comparator.comparingLong(replica -> -replica.usedNanos))
+                .limit(free)
+                .forEach(this::load);
     }
 
     /** Evicts until so much more fits, and says whether it does. Whole ranges go last. */
