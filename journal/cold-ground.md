@@ -41,7 +41,13 @@ Only the first was built. The others were set aside on paper.
 | A search may wait four rounds for all it needs | 11 of 100 seeds with 16 KB for rows outlasted their notes | A search without a limit replies after one round, since its rows are final. Rows keep an eighth of the budget, and logs count for half of that at most. The three were changed together. |
 | One number for each range says when absent keys may be read | By reasoning, after slow moves on a busy machine: one dirty eviction makes every read of the range wait for a checkpoint | `UnstoredKeys` keeps the spans |
 | A search may ask for its range to be loaded if it fits | By reading: each fits by itself, so after a restart all were queued | Only the background fill loads ranges, the last used first |
+| The old background fill would do | Three servers with 15 million items each, all of which fit, failed half of 20,000 operations a second 14 to 20 s after a restart. Ranges used to load on demand, up to the whole budget; the fill takes one at a time and stops at 80%. | When all ranges fit they are all loaded, four at a time. Checked since on one server only: whole in 12 s, then no failure. |
 | An import's entry is blind or not as a whole | An import fell to reading pages midway: one late step made the next entry late | Only the late step reads |
+
+## Figures
+
+They are in [performance.md](../docs/performance.md#ground-larger-than-memory), from 1a4379d; the in-memory comparison is with 39a1477. A cold search costs 1.1 to 1.5 ms of
+processor time against some 50 µs in memory. It crosses threads four times, and each of its reads sleeps once. Reading a search's spans side by side, and direct reads, are untried.
 
 ## What was kept of whole-range loading
 
