@@ -62,6 +62,8 @@ why a home with a bad block is not used at all.
 - *Some server always answers.* When every disk is given up, all servers restart at once, and the census found none.
 - *A server that is given up can always join again.* The founder may have been started with no `--join`. `meander check` met that when its first fault
   paused that very server. It now keeps the addresses from its last map, for as long as its process runs.
+- *Any older version will do for an item that has lost its newest.* One from before a drop of its layer was taken, and another home, restored to the middle of
+  that drop, then repeated it and erased the item from the ground alone. A home's remembered cut now counts as a delete.
 - *Sorting the evidence by name is cheap enough.* It was three quarters of the coordinator's samples. Grouping by the names' hash, as pages
   come in, took a look at a million items from 15 s of user CPU to 10.
 

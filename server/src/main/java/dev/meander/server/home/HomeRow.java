@@ -49,7 +49,7 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
         return new HomeRow(cell, version, deadline, receipts);
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         ByteBuffer bytes = ByteBuffer.allocate(
                         FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES) + receipts.size() * RECEIPT_BYTES)
                 .putLong(cell)

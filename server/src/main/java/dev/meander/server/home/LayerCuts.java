@@ -52,6 +52,16 @@ public final class LayerCuts {
         return !byLayer.isEmpty() && byLayer.get(name.layer()).stream().anyMatch(cut -> version <= cut.getVersion());
     }
 
+    /** The highest version that a drop has deleted in the item's layer, or 0. */
+    public long upTo(ItemName name) {
+        return byLayer.isEmpty()
+                ? 0
+                : byLayer.get(name.layer()).stream()
+                        .mapToLong(Cut::getVersion)
+                        .max()
+                        .orElse(0);
+    }
+
     /** Whether a write of this stamp may have had a receipt that a drop has cleared. */
     boolean mayHaveCleared(ItemName name, long stamp) {
         return !byLayer.isEmpty()

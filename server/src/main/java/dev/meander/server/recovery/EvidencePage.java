@@ -83,6 +83,11 @@ final class EvidencePage implements Disk.RowReader {
             home.setCell(HomeRow.NOWHERE).setVersion(row.version() + 1);
         }
         add(home);
+        long dropped = cuts.upTo(new ItemName(name));
+        if (dropped != 0 && dropped < row.version()) {
+            // It must not go back to a version from before the drop: another home may repeat that, and erase it.
+            add(evidence(Evidence.Kind.DELETED, home.getName(), dropped + 1));
+        }
     }
 
     private void addNote(Note note) {
