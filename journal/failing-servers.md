@@ -15,9 +15,9 @@ behind. But [admission](admission.md) holds a queue at 500 ms. **It refused exac
 | A reader that trails the other two | By reasoning: under plain overload the whole queue stands at whichever server is a little slower, so the leads would go round for ever. |
 | One that trails while its peers have time to spare | By reasoning: a loop is 80% busy at half of its capacity, since its batches shrink. |
 | One whose ticks are late while its loop is not busy | Built. In the simulator, overloaded servers that work in lumps looked starved, and goodput fell to 39% and 19% in two seeds of six. |
-| **One whose loop, in one pass, had work and no processor** (`Starvation`) | Kept. A loop with a task never sleeps, so the time less its processor time is exact. No false alarm in eight overloaded runs. |
+| **One whose loop, in one pass, had work and no processor** (`Starvation`) | Kept. A loop with a task never sleeps, so the time less its processor time is exact. No leader changed in eight overloaded runs. |
 
-Real processes added two rules. A straggler without leads looked well and came back within 1 to 3 s, so it now stays aside for 4 s. And on a machine that starved six servers, five
+Real processes added two rules. A straggler without leads looked well and came back within 1.5 to 4 s, so it now stays aside for 4 s. And on a machine that starved six servers, five
 became stragglers, as the others waited between passes and not in them. Peers whose ticks are all late are now no measure.
 
 Stepping aside takes 2 s, most of it the lease, and a death leaves a burst behind it. So for 8 s after either, a queue refuses nothing for being late. Without an exception for queues

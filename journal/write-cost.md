@@ -150,6 +150,11 @@ Nine servers at 950 operations a second each, on a busy machine, with switches i
 
 The loop's own sync saves two wake-ups for each, and 14%. We left it out: a slow disk would stop heartbeats and leases, and on one or two cores searches too. Even both together are far from half.
 
+## One core
+
+Beside the release on a busy machine, three servers told that they have one core cost 8% more for the mix, in each of three windows. In 12 s of profiles the 7% between them was: merges of runs 2.5, the loop 2.2
+(half of it in sends), the compiler 1.5, checkpoints 0.6. We found no single cause to remove.
+
 ## The stadium's notes
 
 With 32,000 moves a second into one cell, and then onto a point in it, 285,000 calls failed on a busy machine, and the loops stood still for 1.5 s in `Notes.splitOff`. The crowd's pieces had merged after 20 s, with the notes that
