@@ -35,13 +35,18 @@ public enum FaultKind {
     TOO_MUCH_DATA,
     DEAF_CALLERS,
     CALM,
+    CLOSE_SNAPSHOTS,
     STOPPED_CLOCK,
     WRONG_CLOCK;
 
     private static final List<FaultKind> NEED_LINUX = List.of(
             OLD_DISK_ALONE, PARTITION, ONE_WAY, BROKEN_LINK, CLIENT_LINK, MAJORITY_CUT, STOPPED_CLOCK, WRONG_CLOCK);
 
-    /** Those that do are not among {@code all}. */
+    /** Close snapshots beside running clients are past a stated limit, so wrong answers are to be expected there. */
+    private boolean isAmongAll() {
+        return this != CLOSE_SNAPSHOTS && !needsCompiler();
+    }
+
     boolean needsCompiler() {
         return this == STOPPED_CLOCK || this == WRONG_CLOCK;
     }
@@ -57,7 +62,7 @@ public enum FaultKind {
         }
         List<FaultKind> kinds = labels.stream()
                 .flatMap(label -> label.equals("all")
-                        ? Arrays.stream(values()).filter(kind -> !kind.needsCompiler())
+                        ? Arrays.stream(values()).filter(FaultKind::isAmongAll)
                         : Stream.of(labelled(label)))
                 .toList();
         if (!Files.exists(Sockets.TABLE) && kinds.stream().anyMatch(NEED_LINUX::contains)) {

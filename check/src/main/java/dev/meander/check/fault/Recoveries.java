@@ -68,15 +68,14 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
     }
 
     /** Every disk is copied, one after the other, and all are set back to those copies. The closer together they are taken, the harder an old one is to tell. */
-    String restoreSnapshots() {
+    String restoreSnapshots(int leastGapMillis, int mostGapMillis) {
         Target target = outages.target(random);
         List<String> servers = new ArrayList<>(rig.servers());
         Collections.shuffle(servers, random);
-        boolean close = random.nextBoolean();
         long since = recorder.now();
         for (String server : servers) {
             rig.snapshot(server);
-            Tasks.sleep(random, close ? 1 : 100, close ? 60 : 6000 / servers.size());
+            Tasks.sleep(random, leastGapMillis, mostGapMillis);
         }
         rig.kill(servers);
         long until = recorder.now();
