@@ -14,6 +14,8 @@ import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.HashPage;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.geo.Span;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +150,20 @@ class StreamTest {
         assertThat(cluster.received(SCAN).size()).isBetween(1, 25);
 
         assertThat(drain(pages, List::size)).isEqualTo(2 * ITEMS / 3);
+    }
+
+    @Test
+    void anExportWaitsForOverloadedServers() {
+        cluster.server(1).refuse(Message.BodyCase.LOCATE, Failure.Code.OVERLOADED, 3);
+        for (int id = 1; id <= 3; id++) {
+            cluster.server(id).refuse(Message.BodyCase.FETCH, Failure.Code.OVERLOADED, 3);
+        }
+
+        // So small a slice is read through the homes.
+        int items = drain(client.export(List.of(), 0, 100), List::size);
+
+        assertThat(items).isPositive().isEqualTo(drain(client.export(List.of(), 0, 100), List::size));
+        assertThat(cluster.received(Message.BodyCase.FETCH)).hasSizeGreaterThan(3);
     }
 
     @Test

@@ -48,6 +48,7 @@ public final class Scope {
     private long deadlineNanos;
     private int parts;
     private boolean ended;
+    private boolean patient;
     private UnaryOperator<MeanderException> rewording = UnaryOperator.identity();
     private Runnable releaseTables = () -> {};
 
@@ -68,6 +69,15 @@ public final class Scope {
 
     public boolean hasEnded() {
         return ended;
+    }
+
+    /** From now on an overloaded server is waited for, until the timeout: failing would throw away much work. */
+    public void bePatient() {
+        patient = true;
+    }
+
+    public boolean isPatient() {
+        return patient;
     }
 
     long nanosLeft() {

@@ -67,6 +67,7 @@ public final class Export {
     }
 
     public void start() {
+        scope.bePatient();
         Baseline.take(scope, layers, baseline -> {
             long names = expected(baseline, homes);
             long most = isSieved() ? names : Math.max(1, scope.options.maxAnswerBytes() / GivenNames.BYTES_PER_NAME);

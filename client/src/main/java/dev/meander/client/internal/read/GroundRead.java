@@ -165,7 +165,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
      * Once it has passed, its further rounds pass too.
      */
     final boolean isAdmitted(List<W> work) {
-        for (int i = 0; !admitted && cluster.throttle.isActive() && !isBulk() && i < work.size(); i++) {
+        for (int i = 0; !admitted && cluster.throttle.isActive() && !waitsOutOverload() && i < work.size(); i++) {
             Route route = work.get(i).route();
             if (cluster.throttle.limits(route)) {
                 admitted = cluster.throttle.mayRetry(route);
@@ -191,7 +191,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
     /** No replica of this route can be asked now; null stands for a key that has no route. */
     final void stranded(@Nullable Route route) {
         lastRoute = route;
-        boolean hopeless = !awaitsLiveServer() && (overloaded ? !isBulk() : cluster.isHopeless(route));
+        boolean hopeless = !awaitsLiveServer() && (overloaded ? !waitsOutOverload() : cluster.isHopeless(route));
         if (hopeless) {
             giveUp(route);
         } else if (!backingOff) {
@@ -206,6 +206,10 @@ abstract class GroundRead<W extends Routed> extends Operation {
 
     final void noteRefusal(String reason) {
         lastRefusal = reason;
+    }
+
+    private boolean waitsOutOverload() {
+        return scope.isPatient() || isBulk();
     }
 
     private boolean awaitsLiveServer() {
@@ -290,7 +294,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
             case INVALID, TOO_LARGE, UNAUTHORIZED, OUTLASTED, READ_FAILED -> fail(Errors.of(failure));
             case OVERLOADED -> {
                 exclude(ask.peer);
-                boolean covered = ask.overdue || awaitsLiveServer() || isBulk();
+                boolean covered = ask.overdue || awaitsLiveServer() || waitsOutOverload();
                 if (!covered) {
                     ask.work.forEach(part -> cluster.throttle.refused(part.route()));
                 }

@@ -98,6 +98,13 @@ public final class Locate extends Operation {
             return;
         }
         Failure failure = reply.getFailure();
+        if (failure.getCode() == Failure.Code.OVERLOADED && scope.isPatient()) {
+            lastRefusal = failure.getMessage();
+            asked = null;
+            search.restart();
+            wakeBy(backOff());
+            return;
+        }
         switch (failure.getCode()) {
             case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED, CONFLICT -> fail(Errors.of(failure));
             default -> {
