@@ -265,6 +265,60 @@ Two replaced tests were read again:
 | `ReadQueueTest`, the standing backlog | No: it passed with a target of 450 ms in place of 100. It has been tightened, and now fails at 150. |
 | `StreamingTest`, callers that do not read | Looser in two ways. It stops at the first 429, so the bound is no longer measured after further refusals; `SlowCallersTest` does that, at twice the limit. And the whole answer is expected for the last caller served, not the first, since stalled callers may now be reset by design. |
 
+## Data beyond memory, backups, and two rules read again
+
+Pages, row-by-row homes, exports in key order and drops by range had all come without a change to the check. Its only data beyond memory was a
+few large values, it took no backup, and it never used a dropped layer again. And once an export read the ground, its last comparison, of an export with a search,
+no longer reached the homes.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| How to read a backup | Restore it into a spare server, and export that | Parsing the parts would use the system's code, and leave `restore` unjudged. |
+| Where the cold items lie | Among the movers, with ids of 300 bytes | On ground of their own, no ordinary search or write would meet a page that is on disk. With short ids the homes would fit in memory. |
+| Which of a tie a limit takes | Any, but never A over B once and B over A another time | Computing the key would copy the system's hash into the judge. |
+
+Two rules had been loosened after they failed:
+
+| Rule | As strict as the promise? |
+|---|---|
+| Ties go by name only within a page | Yes as to order, since each page is a query of its own. But nothing held the other half, that the choice is always the same, and one page could have a moving item twice. Both are judged now. |
+| An item that `recover` lists may be any older version | No. It would have excused the very bug that had prompted it, values from an earlier recovery's folder. Such an item may now be only 3 s older, the lag of a copy. |
+
+The additions bite, on copies with one rule taken out and no faults: an export that forgets what it gave had 2,543 violations of promise 3, a page that is never dirty
+43,220 of promise 1, and a client that shuffles ties 762 of promise 2. They did not find the merged page that counted as clean, which was in the builds of seeds 602 to 612.
+
+Each run had a virtual machine of 8 cores, but 601 and 603 shared one. None was repeated.
+
+| Seed | Commit | Servers and faults | Writes saved | Searches | Backups | Violations |
+|---|---|---|---|---|---|---|
+| 601 | 41d56bb | 6; all 29 | 322,349 | 110,273 | | 0 |
+| 602 | 41d56bb | 4; 27, `memory.mb=2` | 95,279 | 46,634 | | 6 failed gets, 19 second versions |
+| 603 | 6463b95 | 3; `--cold`, four kinds | 53,267 | 8,113 | 3 | 3 second versions |
+| 604 | 983ae8d | 4; `--cold`, 14 kinds | 122,359 | 27,458 | 11 | Cut short, as an outgoing connection took a stopped server's port |
+| 605 | 983ae8d | 5; recoveries and disks | 168,916 | 54,775 | 18 | 0 |
+| 606 | 983ae8d | 4; 27, `memory.mb=2` | 107,279 | 43,443 | | 0 |
+| 607 | 983ae8d | 3; `--cold`, `memory.mb=16`, eight kinds | 202,279 | 44,499 | | 0 |
+| 608 | 983ae8d | 3; `--import`, `memory.mb=8`, recoveries | 73,028 | 38 | 7 | 0 |
+| 609 | 80e618d | 4; `--cold`, 27 | 183,263 | 47,503 | 22 | 0 |
+| 610 | 80e618d | 3; all 29, `memory.mb=4` | 116,782 | 28,274 | 24 | 0 |
+| 611 | 80e618d | 4; `--rate 5000`, pauses, cuts and clocks | 274,225 | 112,298 | | 0 |
+| 612 | 80e618d | 9; recoveries | 64,144 | 19,308 | | 0 |
+| 613 | a4cc568 | 6; pauses, cuts and restarts | 269,468 | 86,181 | | 0 |
+| 614 | a4cc568 | 3; `--cold`, recoveries | 113,037 | 25,934 | 11 | 0 |
+| 615 | a4cc568 | 4; `memory.mb=1`, `checkpoint.ms=2000` | 79,006 | 33,446 | | 0 |
+| 616 | a4cc568 | 4; recoveries, 240 MB each in heaps of 160 | 109,054 | 43,574 | | 0 |
+| 617 | dbae30b | 5; `--cold`, `memory.mb=4`, `checkpoint.ms=3000` | 174,509 | 47,491 | | 0 |
+| 618 | dbae30b | 4; all 29, `reads.followers=0`, `threads=1` | 273,584 | 87,065 | 32 | 1,321 replaced copies, 5 failed searches |
+| 619 | dbae30b | 4; recoveries and disks | 171,587 | 66,342 | | 0 |
+
+| Violation | Cause | What changed |
+|---|---|---|
+| Strangers, 2.5 s into an earlier run | The check's. Its first status already counted a move, and the two searches asked the three servers from before it, and then the new one. | A move before the first status excuses a stranger for 10 s, as any other former owner is. |
+| Second versions | The check's. A write in doubt was seen without its value, lost with the disks, and finished after `recover` with a new version. The judge knew only the later version. | Such a write may have had another version before the loss. Both records then had no wrong answer. |
+| Failed gets | A home with a leader and a majority answered `misrouted` for seconds, most likely while it waited for room to load. | Homes are read by the row. It did not recur. |
+| Replaced copies | The system's, and a [stated limit](../docs/recovery.md#disk-snapshots). Four disks were copied within 1.03 s. One was proved old, and the other three passed for a loss of power and served. From the end of `recover`, all answers were right. | No rule. Gaps that short had just been added to `snapshots`, and are now the fault `close-snapshots`, outside `all`. |
+| Failed searches | With `reads.followers=0` only the leader answers, and searches do not go around a broken link to it. | Nothing; `client-link` fails with that setting. |
+
 ## By hand
 
 | Tried | Result |
@@ -357,3 +411,18 @@ A third reading, of the existing tests that changed between f133400 and 717c03f.
 | 3929f52 and cd329fa, `LeaseScenarioTest` | The same assertions, moved into helpers. One scenario now also drops the planner's orders for 0.6 s. |
 | cd6acf3, `PulseTest` | The same assertions, with a new argument and one more case. |
 | 55b90ad, `DoctoredOutagesTest` | Stricter: a call 1.1 s past its timeout must be refused, where it was 3 s. |
+
+A fourth reading, of the existing tests that changed between 9ec8ef7 and e1f7799. The others only gained cases or followed a signature.
+
+| Change | As strict? |
+|---|---|
+| f7080ae, `GoodputScenarioTest`, a mended server's leases | No. It stopped the load while it waited, and the earlier form failed: under load the leases took 17 s, not 12. The load is back. The bound is now 15 s, derived from the fault's length and the hold, so still looser than at first. |
+| 05868d9, `LostDisks` | Slightly looser. The operator is also called when any replica's log names members without a majority, so a range that is stuck for another reason beside such an entry would be recovered, not flagged. |
+| 724c9cb, `LeaseScenarioTest` | Yes, at its old lease of 2 s, which is no longer the default. Of its 12 mutations it caught 11; `echo-backing` has a new test, which catches it. |
+| dd1c251, `OldDiskScenarioTest` | Yes. It hides the syncs where it had the peer forget them, and the scenario's eight mutations are caught. |
+| `SnapshotsScenarioTest` | Yes. Half its seeds have rare checkpoints, and both its mutations are caught. |
+| `PlannerTest` | The same bounds, with a silent server that is chosen to hold no ground. The test of slices went with the slices. |
+| `ReadQueueTest` | By design: 50 ms in place of 100, with the same window for the count, and more cases. |
+| `StreamTest`, `BadBlockTest`, `HomeTableTest`, `HomeStateTest` | By design: scans for fetches, smaller blocks, and a deleted row that stays until its version is forgotten and stored. The assertions are as exact. |
+| `LargeValueScenarioTest` | Unchanged, but `pending-records` is now caught by a unit test, and so by no whole cluster. |
+| The simulator's checks of drops, `DiskCheck`, `RestCheck`, `Aftermath`, `LivenessScenarioTest`, `SlowControlScenarioTest` | The same or stricter. Seeds that drop layers, mix builds or have little memory now run other histories. |
