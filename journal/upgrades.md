@@ -45,15 +45,22 @@ counts a reader's lease afresh. Writes flow meanwhile (none of them took 0.5 s),
 
 ## Runs of `check/roll/run`
 
-Four servers with TLS and 5,000 operations a second, on a 32-core machine that other work kept at a load of 20 to 120. No answer was wrong in any.
+Four servers with TLS and 5,000 operations a second, on a 32-core machine that other work kept at a load of 20 to 120, but for the last run. No answer was wrong in any.
 
 | Run | Result |
 |---|---|
 | 1, before `CatchUp`, all processes in one scheduling group | Two rolls without a failure. In the third the load reached 92, servers ran for a tenth of the time, and calls failed in most seconds. |
 | 2 | Two rolls without a failure. In the third, 4 of 399,000 calls were refused as overloaded; query p99 was 230 ms before the first stop. |
 | 3 and 4 | No failure in six rolls and the switch, 2.8 million calls in each run. But 2 and 317 calls failed in the opening stretch, which restarts nothing and has cold JVMs. |
+| 5 | In the last roll the client refused 14 queries as more than its threads could start, and its own sending lagged by 300 ms at p99. None failed before. |
+| 6, at 405aa02 and a load of 8 to 27 | No failure in any stretch. Its figures are in docs/upgrades.md. The slowest write of a roll took 274 to 823 ms, against 207 with no restart; the cause was not traced. |
 
 With the same patch applied, 320 simulator seeds passed, 17 of them with a switch among their faults.
+
+## Folders of 0.2.0
+
+Clusters of the release were killed during 32 writers' puts and deletes, on top of 100,000 imported items, and copied. One copy was started with the release and one
+with 405aa02. With 1, 3 and 6 servers, both exports had every acknowledged write (12,000 to 18,000). They differed in 0, 3 and 0 items, all of which had a write in flight.
 
 ## Credentials
 
