@@ -58,6 +58,34 @@ Items without fields take 22.0 bytes beyond id and value, where they took 21.8: 
 That is 1.9 and 3.0 times the unfiltered search, against aims of 1.5 and 5, and 6.1 and 2.5 times less than PostGIS, against 10. A
 partial index holds only the matches, so PostGIS gets quicker as the filter narrows, where a scan gets slower.
 
+## Sketches
+
+On a quiet machine the filter that 30% pass cost 1.5 to 1.8 times the plain search, and missed its aim. It parsed the fields of every row of every block
+that it opened, some twenty cache lines a block.
+
+| Option | Verdict |
+|---|---|
+| Remember each block's matches for the last few filters | Not built. It is PostGIS's partial index, made on the fly, and would have come closest to ten times PostGIS. But it helps only where thresholds repeat, and searches would write to shared memory. |
+| A byte for each field of each row | Not built. No scale suits both a battery level and a rating. |
+| A half-precision float for each, bit-sliced, with a bit that says whether it is exact | Chosen. Whole numbers to 2,048 are decided without reading a row. For a text, one row answers for all that were found equal when they were written. |
+
+`bench peers --peers none --items 1000000 --trials 'where.*'`, three alternating runs of 983ae8d and of the sketches on an idle machine. Server µs:
+
+| | Before | With sketches |
+|---|---|---|
+| No condition | 14.4, 16.4, 18.3 | 16.6, 16.2, 18.3 |
+| 30% match | 26.3, 27.6, 27.8 | 22.0, 20.9, 21.7 |
+| 2% match | 51.8, 54.9, 54.1 | 39.8, 39.3, 40.9 |
+
+That includes a wider fetching ahead, which was not timed by itself on the idle machine; on a busy one its effect was within the noise. Two conditions
+(`state=free`, `battery>=70`) gain most: 25 to 12 µs in the index alone, on a busy machine. The price is 8.6 bytes an item for two fields, and about a tenth more time for a put into the index.
+
+I had expected 2% to come near the plain search. The filter itself is now 8% of its time. The rest is in opening the blocks and branches that hold some 500 rows, and in
+copying ten rows from nine blocks, none of it more than a sixth. Only an index that holds the matches alone would remove that.
+
+A later page spends a third of its time bounding the rows of the blocks on the cursor's circle, and a quarter fetching them. Joining its two passes over
+each block might save a tenth, and was not built.
+
 ## Left
 
 - A row in a block that an edge passes near costs about 0.5 µs. Gathering the block's few edges once and counting crossings would

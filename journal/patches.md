@@ -46,9 +46,9 @@ clock is caught.
 ## Drops
 
 A tombstone for the layer in each ground range would cut whole trees at once, but must be ordered against every move in flight, in logs
-that do not know each other. A job in the home needs its own guard against late requests. Deleting by ordinary writes needs neither.
+that do not know each other. A job in the home needs its own guard against late requests. Deleting by ordinary writes needs neither, so that was built first. It has since been [replaced](drops.md).
 
-`UpkeepTimings`: three servers on an otherwise idle 32-vCPU machine, beside 10,000 searches and 20,000 new items a second. One run.
+A harness of that time: three servers on an otherwise idle 32-vCPU machine, beside 10,000 searches and 20,000 new items a second. One run.
 
 | | Query p99, ms | Splits |
 |---|---|---|
