@@ -39,9 +39,14 @@ Keeping the old walk for small layers would have spared cold ground from being r
 
 ## Figures
 
-Three servers of six cores with 12 million items, beside 50,000 operations a second (`bench/measure upkeep`), one run each.
+Three servers with 12 million items, beside 50,000 operations a second (`bench/measure upkeep`), one run each. The first had 18 cores and the second 9.
 
-FIGS
+| | Drop, s | Query p99, ms | Write p99, ms | Failed calls |
+|---|---|---|---|---|
+| Three homes cleared at a time | 3.9 | 8.5; its calm window, just after the import, had 34 | 1,245 | 169 |
+| One at a time, with a rest as long as each took | 6.6 | 9.7, against 6.5 in calm | 373 | 2 writes, refused by a ground range |
+
+Expiry beside the same mix took write p99 to 285 and 473 ms. A server starts its deletes in bursts, once a tick, which is the likely cause; it was not looked into.
 
 Clearing a home takes 76 to 94 ns a row while its receipts are still there, and erasing the ground 12 ns (profiles of 3 million rows on a busy machine).
 
