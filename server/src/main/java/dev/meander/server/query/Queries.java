@@ -1,5 +1,7 @@
 package dev.meander.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Arrival;
@@ -24,9 +26,13 @@ public final class Queries {
     private final Services services;
     private final Replicas replicas;
     private final List<ReadLog> logs = new ArrayList<>();
+    private final List<ReadQueue> queues = new ArrayList<>();
 
     /** What to run when any lease has been renewed. */
     private final Set<Runnable> sleepers = new LinkedHashSet<>();
+
+    /** What to run when all the rows of a range have been read. */
+    private final Map<Replica, List<Runnable>> awaitingLoad = new LinkedHashMap<>();
 
     /** The share of a range's reads to serve, for those where it is below 1; see {@link Strain#crowdShare}. */
     private volatile Map<Long, Double> shares = Map.of();
@@ -37,6 +43,7 @@ public final class Queries {
     public Queries(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
+        replicas.onLoaded(this::endLoads);
     }
 
     /**
@@ -53,6 +60,7 @@ public final class Queries {
                 services.counters(),
                 otherWork,
                 range -> shares.isEmpty() || thread.random().nextDouble() < shares.getOrDefault(range, 1.0));
+        queues.add(queue);
         Runnable wake = () -> thread.execute(queue::unpark);
         return new QueryService(services, replicas, queue, log, () -> hasSpareThreads, new QueryService.Help() {
             @Override
@@ -73,6 +81,8 @@ public final class Queries {
 
     public void tick() {
         logs.forEach(ReadLog::collect);
+        // A load may also be given up.
+        endLoads();
         double share = replicas.strain.crowdShare();
         shares = share >= 1
                 ? Map.of()
@@ -100,6 +110,13 @@ public final class Queries {
                 byRange.computeIfAbsent(each.replica(), _ -> new ArrayList<>()).add(each.keys()));
         Countdown all = new Countdown(then);
         for (Map.Entry<Replica, List<Span>> range : byRange.entrySet()) {
+            if (replicas.loadsWholeForSearch(range.getKey())) {
+                queues.forEach(queue -> queue.warming(services.loop().nanos()));
+                awaitingLoad
+                        .computeIfAbsent(range.getKey(), _ -> new ArrayList<>())
+                        .add(all.add());
+                continue;
+            }
             RangeState.Reads reads = replicas.readsForSearch(range.getKey());
             if (reads == null) {
                 return false;
@@ -108,6 +125,14 @@ public final class Queries {
         }
         all.seal();
         return true;
+    }
+
+    private void endLoads() {
+        for (Replica replica : List.copyOf(awaitingLoad.keySet())) {
+            if (!replicas.isLoading(replica)) {
+                requireNonNull(awaitingLoad.remove(replica)).forEach(Runnable::run);
+            }
+        }
     }
 
     private void wakeAll() {

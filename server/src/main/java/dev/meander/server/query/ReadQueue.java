@@ -49,6 +49,9 @@ public final class ReadQueue {
     /** The longest wait in a lane that holds more than a burst. */
     private static final long TARGET_NANOS = 50_000_000;
 
+    /** Loading ranges takes the processors for a while, and the reads that waited for them then come all at once. */
+    private static final long WARMING_NANOS = 3_000_000_000L;
+
     private static final int MAX_WAITING = 20_000;
 
     /** First come, first served. It exists only while reads wait in it. */
@@ -85,6 +88,8 @@ public final class ReadQueue {
 
     /** When a read was last refused for its wait. Refusals empty lanes, which must not pass for the end of an overload. */
     private long lateNanos = Long.MIN_VALUE / 2;
+
+    private volatile long warmUntilNanos = Long.MIN_VALUE;
 
     /** When a read was last refused for a full network. */
     private long shedNanos = Long.MIN_VALUE / 2;
@@ -159,6 +164,11 @@ public final class ReadQueue {
     /** How busy the thread is, 0 to 100, by which clients choose among replicas. */
     int load() {
         return (int) Math.clamp(busyNanos.perSecond() / 1e7, 100 * otherWork.getAsDouble(), 100);
+    }
+
+    /** The server is filling its memory, so a backlog is no overload. From any thread. */
+    void warming(long nowNanos) {
+        warmUntilNanos = nowNanos + WARMING_NANOS;
     }
 
     /** Runs again the reads that were waiting for something. */
@@ -319,7 +329,8 @@ public final class ReadQueue {
     /** {@code backlogNanos}: for how long the read's queue has not been empty. */
     private void runUnlessLate(Waiting next, long backlogNanos, long nowNanos) {
         boolean overloaded = backlogNanos > BURST_NANOS || nowNanos - lateNanos < BURST_NANOS;
-        if (overloaded && next.laneKey() != PAGES && nowNanos - next.queuedNanos() > TARGET_NANOS) {
+        boolean warming = nowNanos < warmUntilNanos && nowNanos - next.arrivedNanos() < WARMING_NANOS;
+        if (overloaded && !warming && next.laneKey() != PAGES && nowNanos - next.queuedNanos() > TARGET_NANOS) {
             lateNanos = nowNanos;
             next.caller().accept(refusal("this one waited over " + TARGET_NANOS / 1_000_000 + " ms behind others"));
         } else {

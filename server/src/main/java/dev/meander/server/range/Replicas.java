@@ -239,6 +239,16 @@ public final class Replicas {
         return residency.readsForSearch(replica);
     }
 
+    /** See {@link Residency#loadsWholeForSearch}. */
+    public boolean loadsWholeForSearch(Replica replica) {
+        return residency.loadsWholeForSearch(replica);
+    }
+
+    /** Whether all its rows are being read, or are about to be. */
+    public boolean isLoading(Replica replica) {
+        return residency.isAwaited(replica);
+    }
+
     /** What the indexes in memory say of the stored rows. */
     public BlockGuide guide() {
         return guide;

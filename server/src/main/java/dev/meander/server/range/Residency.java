@@ -169,6 +169,19 @@ final class Residency implements ReplicaHost.Memory {
         return forSearches.isBehind() ? null : new ReplicaReads(replica, forSearches);
     }
 
+    /**
+     * True if a search had better wait for the whole range, which is then loaded next. Where all ranges fit, reading
+     * pages meanwhile would take the threads and the time that loading needs.
+     */
+    boolean loadsWholeForSearch(Replica replica) {
+        if (!allFit || isImportedInto(replica) || !isLoadable(replica)) {
+            return false;
+        }
+        replica.usedNanos = services.loop().nanos();
+        load(replica);
+        return true;
+    }
+
     private boolean isImportedInto(Replica replica) {
         return importing || imported.containsKey(replica);
     }

@@ -84,6 +84,19 @@ class ReadQueueTest {
     }
 
     @Test
+    void aBacklogIsBorneForSomeSecondsWhileTheServerLoadsItsRanges() {
+        queue.warming(host.now);
+        submit(19_000);
+        host.pass();
+        assertThat(host.refusals).as("of a backlog of 1.9 s").isZero();
+
+        host.now += 1_200_000_000;
+        submit(19_000);
+        host.pass();
+        assertThat(host.refusals).isPositive();
+    }
+
+    @Test
     void readsThatWaitedLongForRoomOnTheirLinkGoOnAtOnceAndInOrder() {
         host.writable = false;
         queue.submit(1, read("first", 20), caller);
