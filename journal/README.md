@@ -22,7 +22,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Scan blocks](scan-blocks.md) | Blocks of up to 64 rows under a tree of boxes. The Vector API gained nothing on whole searches. [Columns](columns.md) replaced the block's layout. |
 | [Columns](columns.md) | A block is columns in one reused array: 10,000 results without values take the index 77 µs, not 295. [Packs](packs.md) replaced its headers and ids. |
 | [Packs](packs.md) | Blocks store rows as replies carry them: 20.6 bytes an item, not 39.9, and about half the server CPU for 10,000 results. Long random ids gain far less. |
-| [Fields, pages and polygons](fields.md) | The scan filters, with a summary in each node: 2.5 to 6.1 times less CPU than PostGIS, against an aim of 10. Polygons are limited to 2,000 vertices. |
+| [Fields, pages and polygons](fields.md) | The scan filters, with a summary in each node: 2.5 to 6.1 times less CPU than PostGIS, against an aim of 10. Sketches then saved a fifth to a quarter. Polygons stop at 2,000 vertices. |
 | [Query threads](query-threads.md) | Threads with a lock for each range, not shards: three servers carry 180,000 operations a second, up from 45,000; 380,000 was missed. One wrong answer found and fixed. |
 | [Unhindered searches](unhindered-searches.md) | A merge joins the two indexes in memory, and searches go on through it: failed queries fell from 23,862 to 0. |
 | [Streaming](streaming.md) | Pages of 256 KiB, and a first reply needs only the incomplete notes (none at all was shown wrong). [Chosen ids](chosen-ids.md) replaced its 77-bit table of names. |
@@ -38,7 +38,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The pulse](pulse.md) | All leaders propose together every 2 ms: a move costs an eighth less, but the p99 of 15 ms was missed. [One wait](write-cost.md) made it the only timer, and revisits its period. |
 | [One wait for a batch](write-cost.md) | The pulse alone replaces four timers: a simulated median of 13.7 ms, not 25.6. Half the CPU at thin load, and 25 µs a move, were missed. |
 | [Anchors](anchors.md) | **Built, not shipped.** One commit for a short move halves the median write, but saves 9% of the mix's CPU against an aim of 50%, and breaks drops, exports and cold ground. |
-| [Patches, expiry and drops](patches.md) | The home logs a patch and the ground fills in the rest: 6,000 `GEOADD`s a second on one member, not 7. Homes log expiries as deletes. Dropping that way took 155 s for 10 million items, and [drops by range](../docs/architecture.md) replaced it. |
+| [Patches, expiry and drops](patches.md) | The home logs a patch and the ground fills in the rest: 6,000 `GEOADD`s a second on one member, not 7. Homes log expiries as deletes. Dropping that way took 155 s for 10 million items, and [drops by range](drops.md) replaced it. |
+| [Dropping a layer](drops.md) | Each home logs a cut, and the ground erases by range: a drop takes 6.6 s, not 155, with query p99 at 9.7 ms against 6.5 in calm. |
 | [Timeouts and stamps](timeouts-and-stamps.md) | Timeouts follow the cluster's lease, versions may lead the clock by 0.8 s at most, and pending values are no longer written at every checkpoint. |
 
 ## Overload and failing servers
@@ -72,7 +73,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Checkpoints](checkpoints.md) | One atomic cut through the server retires the whole log, and makes splits, merges and snapshots atomic. Snapshots have since [left memory](export.md#copies-of-ranges). |
 | [Sweeps](sweeps.md) | The whole merge runs in slices: the slowest checkpoint takes 29 ms, not 2,800, for 56% more bytes written a move. |
 | [Home rows](home-rows.md) | A home's row takes 38 bytes, not 52. With columns, a copy takes 83 bytes beyond its id and value, not 154. |
-| [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. |
+| [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. [Cold ground](cold-ground.md) replaced that. |
+| [Cold ground](cold-ground.md) | Ranges are cached in pages, still on the heap. A cold search takes about 6 reads and 1.1 to 1.5 ms of CPU, against some 50 µs in memory. |
 | [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
 | [The garbage collector](collector.md) | Shenandoah on machines of one or two cores, with pauses of at most 10 ms where G1's reached 113. G1 elsewhere, since Shenandoah takes the whole heap. |
 
@@ -119,7 +121,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | Entry | Verdict |
 |---|---|
 | [The simulator](simulator.md) | Reads are judged item by item. It found a lost write at seed 3,032; of 100,160 later seeds six failed, none with a wrong answer or a loss. |
-| [Checking from outside](outside-check.md) | `meander check` judges a record of real processes under 29 kinds of fault. It found a get that outlasted its timeout, and old values after `recover`, among others. |
+| [Checking from outside](outside-check.md) | `meander check` judges a record of real processes under faults. Its finds include a get past its timeout and old values after `recover`; disks restored from copies about 1 s apart can still give wrong answers. |
 | [What a reading found](review.md) | Faults that the seeds missed, since fixed: any disk error emptied a server, a restarted follower could read stale, and requests lacked bounds. |
 | [Other systems' bugs](known-bugs.md) | 30 known bugs and hazards, and five faults of MicroRaft, each with its test or the reason that it cannot happen. We had two of them. |
 | [Checked load](checked-load.md) | The bench computes its data, logs its writes and judges afterwards: 429 ns to draw an operation among 200 million items. |
