@@ -58,3 +58,17 @@ processor time. `SpareArrays` stays because blocks are still on the heap. Droppi
 
 Seeds with `memory.mb=1` now also draw a size for the disk's indexes, which leaves as little as 128 KB for values of up to 60 KB. `PagesTest` applies the same
 entries, late copies among them, to a whole range and to one that is evicted and read at random. Six rules of `sim/mutate` belong here.
+
+## Pages are a poor stopgap when everything fits
+
+Straight after an import of 3 million items, three servers on 8 cores were sent the peak mix at 5,000 a second, for 10 s after 2 of warm-up. All runs are on one machine.
+
+| | Failed calls |
+|---|---|
+| 0.2.0 | 0, 0 |
+| Searches read pages while one range at a time is loaded | 22,337, 21,765 |
+| Four ranges at a time | 4,891, 4,898 |
+| And a search waits for its whole range | 3,643, 3,689, of which 2,754 were queries |
+| **And for 3 s after that, a backlog of reads is no overload** | 441, 1,833, all of them writes |
+
+Loading takes all the cores, and 0.2.0 let its reads wait a second or two. The last row was not timed without the one before. Writes' queues still take this for an overload.

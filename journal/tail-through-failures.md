@@ -65,7 +65,7 @@ Other changes lie between those commits too.
 
 One shorter pair at 54,000 a second gave 4.4 against 2.0 when calm, and 28.8 against 9.5 when frozen. That machine's noise lifts the calm figure and so flatters the ratio.
 In quieter minutes, short runs of the new code at 40,000 gave 1.4 and 2.1 calm, and 5.3 and 5.6 frozen; the worst on the busy machine was 3.5 and 21.1. So **a frozen server
-still often misses the target of 3x**. [Performance](../docs/performance.md#when-a-server-fails) has the current runs. The traces were not kept.
+still often misses the target of 3x**. [Performance](../docs/performance.md#queries-when-a-server-fails) has the current runs. The traces were not kept.
 
 ## Without spare processor time
 
@@ -98,3 +98,40 @@ collections remain too. All of these grow with the 2.2 s for which writes are he
 | A short scheduler slice for the loop's thread, with or without nice 10 for the compilers and collectors | Switched every 3 s in one calm run, the loops waited 5.28, 5.30 and 5.33 s for a core. One run with faults gave a frozen p99 of 7.7 ms against 9.2, which is within the noise. Not kept. |
 
 The bench cannot single out the queries that would have used the failed server: once the client steers round it, no query is any more its own than another.
+
+## The figures of 0.2.0
+
+Commit 717c03f, against 2ea3eeb ("the release") and b19fde8 ("the baseline"), with three servers on 6 cores and the load on 4.
+
+### The peak mix
+
+`RATES="24000 44000" bench/measure mix`, and `RATES=36000` beside the baseline: 2 million items and the [peak mix](../docs/bench.md#the-traffic). No operation failed.
+The target is 12,000 operations a second for each core used, at a query p99 within 10 ms.
+
+| Operations a second | Version | Server µs | Operations a core | Client µs | Query p99, ms | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|---|---|---|
+| 24,000 | release | 108, 107, 103 | 9,300-9,700 | 68-71 | 3.7, 2.8, 2.8 | 6.6, 6.6, 6.4 | 17, 13, 13 |
+| | now | 109, 103, 105 | **9,200-9,700** | 68-71 | 2.7, 2.5, 2.8 | 5.4, 5.2, 5.2 | 13, 12, 13 |
+| 36,000 | baseline | 102, 101, 99 | 9,800-10,100 | 57-58 | 4.5, 6.1, 4.4 | 5.5, 6.2, 4.7 | 31, 32, 27 |
+| | now | 82, **87**, 79 | 11,600-12,600 | 52-55 | 3.5, 4.3, 3.3 | 6.2, 7.6, 5.8 | 22, 24, 16 |
+| 44,000 | release | 70, 68, 66 | 14,400-15,200 | 45-49 | 7.0, 4.1, 4.2 | 10.6, 9.5, 8.0 | 52, 22, 20 |
+| | now | 72, 71, 71 | 13,900-14,200 | 47-49 | 5.0, 5.9, 4.5 | 9.9, 8.4, 8.4 | 36, 36, 28 |
+
+The target is met at 44,000, in two runs of three at 36,000, and **missed** at 24,000, which batches less. At 44,000 the servers use about 5% more CPU than the release's.
+The median write is slower than the baseline's. The client's figure includes generating and sampling the load.
+
+### When a server fails
+
+`bench/measure faults`: the peak mix from two clients, at 36,000 a second. Each fault hits one of the three servers for 8 s. No operation failed.
+
+| | Query p99, ms | The release's | Query p99.9, ms | Longest query, ms | Longest write, s |
+|---|---|---|---|---|---|
+| Calm | 3.8, 4.2, 3.8 | 3.8, 3.6, 3.4 | 8, 9, 10 | 107 | 0.06 |
+| Slowed: stopped for 30 ms of every 40 | 5.4, 6.3, 6.0 | 4.7, 5.0, 4.5 | 10, 13, 11 | 140 | 0.43 |
+| Frozen | **22, 22, 19** | 30, 62, 36 | 41, 39, 29 | 326 | 2.8 |
+| The 6 s after the thaw | 9.7, 7.9, 10.9 | 26, 44, 15 | 26, 17, 18 | 118 | 0.19 |
+| Killed | 9.7, **14.3**, 9.0 | 19, 15, 20 | 15, 22, 19 | 198 | 2.5 |
+
+No query fails and writes go on within 3 s, as the targets ask. A p99 within 3x of calm is **missed** by a frozen server (5x to 5.7x), and once by a killed one (3.4x): the writes that it held up
+all finish at once. Every query could have used the failed server. About a third would have, so their own p99 lies between the two percentiles shown.
+Without spare processor time, calls do fail: [1,240 queries did](#without-spare-processor-time) in a run whose calm p99 was already 38 ms.
