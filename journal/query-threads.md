@@ -103,3 +103,14 @@ Three servers on 18 cores and one client on 14, 6 million items, the mix at 250,
 I had thought that many thin links cost wake-ups. They do not: saturated, the machine switches context once in seven queries, and the kernel has a fifth of the servers' time. The same query that costs 22 to 28 µs on one server with two busy
 threads costs 52 to 58 here, with the same flat profile, a third of it copying or waiting for memory. We take that for cores that share their caches and memory, but these machines have no counters to show it.
 At about 100 µs for both ends, 32 cores cannot pass 320,000 a second. The client was the first to fall over, for [reasons of its own](read-overload.md).
+
+## Small searches have become dearer
+
+`bench peers --peers none`, 500,000 items, three servers on five cores, server µs for 10 results, one run on each of three machines:
+
+| 0.2.0 | Now | Now, without query threads | Now, with one thread in the client |
+|---|---|---|---|
+| 12.7, 12.7, 13.4 | 18.4, 23.7, 41.2 | 22.6, 22.1, 39.1 | 26.4, 31.0, 18.1 |
+
+So the threads are not the cause. The rounds are of one second and the figures scatter, so slower warming may be a part of it. What each request now passes through besides (metrics, the check for unknown
+fields, pages, locks) has not been timed piece by piece. This is the first thing to find.
