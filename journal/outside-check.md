@@ -287,7 +287,7 @@ Two rules had been loosened after they failed:
 The additions bite, on copies with one rule taken out and no faults: an export that forgets what it gave had 2,543 violations of promise 3, a page that is never dirty
 43,220 of promise 1, and a client that shuffles ties 762 of promise 2. They did not find the merged page that counted as clean, which was in the builds of seeds 602 to 612.
 
-Each run had a virtual machine of 8 cores, but 601 and 603 shared one. None was repeated.
+Each run had a virtual machine of 8 cores, but 601 and 603 shared one. None was repeated on the same build.
 
 | Seed | Commit | Servers and faults | Writes saved | Searches | Backups | Violations |
 |---|---|---|---|---|---|---|
@@ -310,6 +310,20 @@ Each run had a virtual machine of 8 cores, but 601 and 603 shared one. None was 
 | 617 | dbae30b | 5; `--cold`, `memory.mb=4`, `checkpoint.ms=3000` | 174,509 | 47,491 | | 0 |
 | 618 | dbae30b | 4; all 29, `reads.followers=0`, `threads=1` | 273,584 | 87,065 | 32 | 1,321 replaced copies, 5 failed searches |
 | 619 | dbae30b | 4; recoveries and disks | 171,587 | 66,342 | | 0 |
+| 630 | e1f7799 | 6; all 29 | 319,015 | 104,124 | | 0 |
+| 631 | e1f7799 | 4; `--cold`, 27 | 200,763 | 51,737 | 24 | 0 |
+| 632 | e1f7799 | 3; all 29, `memory.mb=4` | 148,508 | 32,749 | 22 | 1 refused delete |
+| 633 | e1f7799 | 3; `--import`, recoveries | 78,615 | 68 | 7 | 0 |
+| 634 | e1f7799 | 4; `--rate 5000`, five kinds | 158,851 | 69,595 | | 0 |
+| 640 | 05081cc | 6; all 29, `--rate 700` | 229,706 | 70,852 | | 0 |
+| 641 | 05081cc | 4; `--cold`, nine kinds | 161,366 | 35,620 | 17 | 0 |
+| 642 | 05081cc | 3; `--import`, five kinds | 104,235 | 46 | 10 | 0 |
+| 643 | 05081cc | 3; `--cold`, `memory.mb=16`, kills and wipes | 108,787 | 18,132 | | 0 |
+| 644 | 05081cc | 4; kills, recoveries, too much data | 162,155 | 56,006 | 20 | 0 |
+
+Seeds 635 to 637 were stopped to free their machines, and not judged. Some runs began while the one before was being judged.
+`check/roll/run`, with builds of 405aa02 made beforehand, had no failed call or wrong answer in its seven rolls and switches. It failed all the same:
+in its first load, before any restart, 639 calls failed, the first as `overloaded`.
 
 | Violation | Cause | What changed |
 |---|---|---|
@@ -318,6 +332,7 @@ Each run had a virtual machine of 8 cores, but 601 and 603 shared one. None was 
 | Failed gets | A home with a leader and a majority answered `misrouted` for seconds, most likely while it waited for room to load. | Homes are read by the row. It did not recur. |
 | Replaced copies | The system's, and a [stated limit](../docs/recovery.md#disk-snapshots). Four disks were copied within 1.03 s. One was proved old, and the other three passed for a loss of power and served. From the end of `recover`, all answers were right. | No rule. Gaps that short had just been added to `snapshots`, and are now the fault `close-snapshots`, outside `all`. |
 | Failed searches | With `reads.followers=0` only the leader answers, and searches do not go around a broken link to it. | Nothing; `client-link` fails with that setting. |
+| A refused delete | Beside a broken link a probe was refused as `overloaded` (`writes_ground_behind`). With so little memory a tenth of the writes then took over 1.6 s, so most likely the range was behind; it was not proved. | Nothing |
 
 ## By hand
 
