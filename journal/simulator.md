@@ -105,3 +105,7 @@ Five failures were the checks' own, and these checks were corrected:
 
 A frozen replica's lease normally ends before the merged range stops waiting for that same node. So `freeze-reads` matters
 only where the node is no reader of the left range, and needs its script.
+
+## The largest runs
+
+100,160 seeds on 91395f0 showed no wrong answer and no lost write, and six writes that should have been saved. On 3787eaf, 12,000 seeds from 77,000,000 passed, and all 32 mutations were caught.
