@@ -129,7 +129,7 @@ public final class Queries {
 
     private void endLoads() {
         for (Replica replica : List.copyOf(awaitingLoad.keySet())) {
-            if (!replicas.isLoading(replica)) {
+            if (!replicas.isAwaited(replica)) {
                 requireNonNull(awaitingLoad.remove(replica)).forEach(Runnable::run);
             }
         }

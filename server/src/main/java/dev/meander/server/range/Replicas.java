@@ -245,7 +245,7 @@ public final class Replicas {
     }
 
     /** Whether all its rows are being read, or are about to be. */
-    public boolean isLoading(Replica replica) {
+    public boolean isAwaited(Replica replica) {
         return residency.isAwaited(replica);
     }
 
