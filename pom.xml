@@ -3,10 +3,11 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.meander</groupId>
   <artifactId>meander</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A distributed store for location-tagged items</description>
   <modules>
+    <module>testkit</module>
     <module>geo</module>
     <module>protocol</module>
     <module>fuzzer</module>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meander-cli</artifactId>
   <description>The meander command</description>
@@ -41,6 +41,12 @@
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meander-index</artifactId>
   <description>Scan-ready blocks of items in memory, and the searches over them</description>
@@ -13,6 +13,12 @@
       <groupId>dev.meander</groupId>
       <artifactId>meander-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

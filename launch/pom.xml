@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meander-launch</artifactId>
   <description>Server and gateway processes, and local clusters of them</description>
@@ -62,6 +62,12 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

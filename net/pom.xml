@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meander-net</artifactId>
   <description>Real sockets, TLS and the event loop</description>
@@ -44,6 +44,12 @@
     <dependency>
       <groupId>dev.meander</groupId>
       <artifactId>meander-fuzzer</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

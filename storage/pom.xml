@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meander-storage</artifactId>
   <description>The log and the checkpoint store of one server</description>
@@ -23,6 +23,12 @@
     <dependency>
       <groupId>dev.meander</groupId>
       <artifactId>meander-fuzzer</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

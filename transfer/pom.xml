@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meander-transfer</artifactId>
   <description>Import and export of files</description>
@@ -27,6 +27,12 @@
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
       <version>2.22.0</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -20,9 +20,7 @@ import java.util.Set;
  * whatever depends on the cluster version runs both ways.
  */
 public final class Rollout {
-    /** While this code has only one version, the next stands in, and changes nothing. */
-    public static final Versions NEW =
-            new Versions(Protocol.SERVERS.versions.oldest(), Math.max(2, Protocol.SERVERS.versions.newest()));
+    public static final Versions NEW = Protocol.SERVERS.versions;
 
     public static final Versions OLD = new Versions(NEW.oldest(), NEW.newest() - 1);
 

@@ -1,0 +1,14 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.meander</groupId>
+    <artifactId>meander</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>meander-testkit</artifactId>
+  <description>Expected failures, for other modules' tests</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+</project>
