@@ -33,9 +33,6 @@ import tools.jackson.core.ObjectWriteContext;
 public final class WriteFields {
     public static final int MAX_BATCH = 10_000;
 
-    /** Enough to be past the limit, even in a patch that removes as many as it may. */
-    private static final int MAX_FIELDS_READ = 2 * Attributes.MAX_FIELDS + 1;
-
     /** One element of a batch: a write, or why it is not one. */
     public record Entry(
             boolean delete, @Nullable Write write, @Nullable MeanderException error) {}
@@ -222,6 +219,8 @@ public final class WriteFields {
         }
         expect(json.currentToken() == JsonToken.START_OBJECT, "fields", "an object", json);
         Map<String, @Nullable Object> read = new HashMap<>();
+        int nulls = 0;
+        int values = 0;
         for (String name = json.nextName(); name != null; name = json.nextName()) {
             Object field = switch (json.nextToken()) {
                 case VALUE_NULL -> null;
@@ -231,7 +230,8 @@ public final class WriteFields {
                 default -> List.of();
             };
             json.skipChildren();
-            if (read.size() < MAX_FIELDS_READ) {
+            // One too many of either kind refuses the write, but for nulls in a put, which mean nothing.
+            if ((field == null ? nulls++ : values++) <= Attributes.MAX_FIELDS) {
                 read.put(name, field);
             }
         }
