@@ -254,12 +254,12 @@ final class ImportCommand extends ClientCommand implements Report {
     @Override
     public void badRow(long line, String why) {
         badRows++;
-        terminal().say(label() + ": line " + line + ": " + why);
+        terminal().say(Terminal.visible(label() + ": line " + line + ": " + why));
     }
 
     @Override
     public void note(String text) {
-        terminal().say("note: " + text);
+        terminal().say("note: " + Terminal.visible(text));
     }
 
     private ReadOptions options() {

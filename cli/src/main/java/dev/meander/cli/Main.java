@@ -1,6 +1,7 @@
 package dev.meander.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Throwables;
 import dev.meander.bench.BenchCommand;
@@ -72,6 +73,14 @@ public final class Main {
     }
 
     static int run(Terminal terminal, String... args) {
+        for (String arg : args) {
+            // Java puts this for bytes that it cannot decode, which would make two names one.
+            if (arg.indexOf('\uFFFD') >= 0) {
+                terminal.say("meander: the argument \"" + Terminal.visible(arg) + "\" is not valid "
+                        + System.getProperty("native.encoding") + ", or holds the replacement character U+FFFD");
+                return Exit.INVALID;
+            }
+        }
         Main main = new Main(terminal);
         CommandLine line = new CommandLine(main)
                 // An id or a value may begin with @.
@@ -135,7 +144,8 @@ public final class Main {
             // The reader, such as head, has had enough.
             return Exit.FAILED;
         }
-        terminal.say("meander: " + Messages.of(failure));
+        // Later lines are indented, so that a line break in a user's text starts no message of its own.
+        terminal.say(Messages.of(failure).lines().map(Terminal::visible).collect(joining("\n  ", "meander: ", "")));
         if (failure instanceof MeanderException refusal) {
             explain(refusal, parsed.asCommandLineList().getLast().getCommand());
             return Exit.of(refusal.code());
