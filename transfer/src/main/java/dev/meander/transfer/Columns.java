@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class Columns {
     final int[] rest;
 
     private final Map<Field, Integer> positions = new EnumMap<>(Field.class);
+    private final Map<String, Integer> indexes = new HashMap<>();
 
     /** Further columns with an id's name, such as {@code @id} beside {@code id}. They must agree with the first. */
     private int[] otherIds = {};
@@ -103,6 +105,12 @@ final class Columns {
         return get(field, names);
     }
 
+    /** The first column of this name, from 0, or -1. */
+    int indexOf(String wanted) {
+        return indexes.computeIfAbsent(
+                wanted, _ -> IntStream.of(named(wanted, names)).findFirst().orElse(-1));
+    }
+
     /** Throws if the row has two different ids. */
     String id(List<String> cells) {
         String id = get(Field.ID, cells);
@@ -127,9 +135,12 @@ final class Columns {
 
     /** Whether the cells fill the columns exactly, and have a position. */
     boolean isRow(List<String> cells) {
+        return cells.size() == names.size() && hasPosition(cells);
+    }
+
+    boolean hasPosition(List<String> cells) {
         try {
-            return cells.size() == names.size()
-                    && Coordinate.isNumber(position(cells).lat())
+            return Coordinate.isNumber(position(cells).lat())
                     && Coordinate.isNumber(position(cells).lon());
         } catch (IllegalArgumentException noPosition) {
             return false;
@@ -167,6 +178,10 @@ final class Columns {
         } else if (number != null) {
             return number >= 1 && number <= names.size() ? new int[] {number - 1} : new int[0];
         }
+        return named(wanted, names);
+    }
+
+    private static int[] named(String wanted, List<String> names) {
         int[] exact = matching(names, wanted::equals);
         return exact.length > 0 ? exact : matching(names, name -> name.strip().equalsIgnoreCase(wanted.strip()));
     }

@@ -11,6 +11,7 @@ final class Geometry {
     private final List<String> firstNumbers = new ArrayList<>(2);
     private String type = "";
     private int points;
+    private boolean foreignCrs;
 
     private Geometry() {}
 
@@ -30,15 +31,26 @@ final class Geometry {
                 }
             } else if (name.equals("type")) {
                 geometry.type = JsonText.of(json);
+            } else if (name.equals("crs")) {
+                geometry.foreignCrs |= Crs.isForeign(JsonText.of(json));
             } else {
                 json.skipChildren();
             }
         }
-        return parts.size() == 1 ? parts.getFirst() : geometry;
+        Geometry only = parts.size() == 1 ? parts.getFirst() : geometry;
+        only.foreignCrs |= geometry.foreignCrs;
+        return only;
     }
 
-    /** Throws unless it is one point. */
+    boolean hasForeignCrs() {
+        return foreignCrs;
+    }
+
+    /** Throws unless it is one point, in WGS 84. */
     Position position() {
+        if (foreignCrs) {
+            throw new IllegalArgumentException(Crs.FOREIGN);
+        }
         if (points > 1 || !List.of("point", "multipoint").contains(type.toLowerCase(Locale.ROOT))) {
             throw new IllegalArgumentException(
                     "the geometry is a " + Columns.quote(type) + ", and only a single point can be an item");

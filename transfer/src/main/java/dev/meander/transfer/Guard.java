@@ -19,9 +19,14 @@ final class Guard {
 
     private Guard() {}
 
-    /** A reader could take a TSV cell that has both tabs and lines for several rows, so that is encoded too. */
+    /**
+     * Two kinds of text are encoded too. A spreadsheet drops a NUL, and runs a formula that stood behind it. A reader
+     * could take a TSV cell that has both tabs and lines for several rows.
+     */
     static String add(String text, char separator) {
-        if (separator == '\t' && text.indexOf('\t') >= 0 && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0)) {
+        boolean likeRows =
+                separator == '\t' && text.indexOf('\t') >= 0 && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0);
+        if (likeRows || text.indexOf(0) >= 0) {
             return encode(text.getBytes(UTF_8));
         }
         return isRisky(text) ? "'" + text : text;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +28,9 @@ record Header(char separator, long line, List<String> names, boolean present) {
     static final int MAX_TITLE_ROWS = 50;
 
     private static final List<String> PLAIN = List.of("layer", "id", "lat", "lon", "value");
+
+    /** A letter before any digit. */
+    private static final Pattern NAME = Pattern.compile("[^\\p{L}\\p{N}]*+\\p{L}");
 
     /** The first rows of the file, under one separator. */
     private record Split(char separator, List<TableRecord> rows) {
@@ -91,8 +95,7 @@ record Header(char separator, long line, List<String> names, boolean present) {
                 .orElseThrow();
         return best.where(hasPosition)
                 .findFirst()
-                .map(good -> best.where(cells -> IntStream.of(id, lat, lon).noneMatch(column -> isNumber(cells, column))
-                                && IntStream.of(lat, lon).allMatch(column -> isFilled(cells, column)))
+                .map(good -> best.where(cells -> !isNumber(cells, id) && namesCoordinates(cells, lat, lon))
                         .filter(row -> row.line() < good.line())
                         .findFirst()
                         .map(row -> new Header(best.separator, row.line(), row.cells(), true))
@@ -114,8 +117,12 @@ record Header(char separator, long line, List<String> names, boolean present) {
         return Objects.requireNonNullElse(Ints.tryParse(chosen.getOrDefault(field, "")), 0) - 1;
     }
 
-    private static boolean isFilled(List<String> cells, int column) {
-        return column < cells.size() && !cells.get(column).isBlank();
+    /** Two columns have two names, while a row without a position has the same word, such as n/a, for both. */
+    private static boolean namesCoordinates(List<String> cells, int lat, int lon) {
+        return IntStream.of(lat, lon)
+                        .allMatch(column -> column < cells.size()
+                                && NAME.matcher(cells.get(column)).lookingAt())
+                && !cells.get(lat).strip().equalsIgnoreCase(cells.get(lon).strip());
     }
 
     private static boolean isNumber(List<String> cells, int column) {

@@ -1,6 +1,8 @@
 package dev.meander.transfer;
 
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -8,10 +10,11 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /** Reads the items of a file in any format, as a stream. */
 public final class ItemReader {
@@ -28,8 +31,7 @@ public final class ItemReader {
      */
     public static long read(String name, InputStream bytes, ReadOptions options, Report report, Consumer<Row> sink)
             throws IOException {
-        BufferedReader text =
-                decode(Format.isCompressed(name) ? new GZIPInputStream(bytes, 1 << 16) : bytes, options.encoding());
+        BufferedReader text = decode(Format.isCompressed(name) ? gunzip(bytes) : bytes, options.encoding());
         char[] buffer = new char[START_CHARS];
         text.mark(START_CHARS);
         String start = new String(buffer, 0, IOUtils.read(text, buffer));
@@ -67,6 +69,17 @@ public final class ItemReader {
 
     static Optional<Format> format(String name, ReadOptions options) {
         return Optional.ofNullable(options.format()).or(() -> Format.of(name));
+    }
+
+    /** The JDK's reader takes a damaged header of a later member for the end of the file. */
+    private static InputStream gunzip(InputStream bytes) throws IOException {
+        return new ProxyInputStream(new GzipCompressorInputStream(new BufferedInputStream(bytes, 1 << 16), true)) {
+            @Override
+            protected void handleIOException(IOException e) throws IOException {
+                throw new IOException("the gzip data "
+                        + (e instanceof EOFException ? "is cut short" : "cannot be read: " + e.getMessage()));
+            }
+        };
     }
 
     private static BufferedReader decode(InputStream bytes, Charset encoding) throws IOException {

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonReadFeature;
@@ -41,8 +41,6 @@ final class JsonReader {
     /** An array that starts with this many elements without a position is no list of items. */
     private static final int MAX_UNPLACED = 1000;
 
-    private static final Pattern DEGREES_CRS = Pattern.compile("^$|CRS:?84|\\b4326\\b|\\b4979\\b");
-
     private final Rows rows;
     private final Map<Field, String> featureColumns = new EnumMap<>(Field.class);
     private final Map<List<String>, Columns> shapes = new HashMap<>();
@@ -59,7 +57,7 @@ final class JsonReader {
      *
      * @param start the first part of what {@code text} gives
      */
-    void readDocument(String start, Reader text) {
+    void readDocument(String start, Reader text) throws IOException {
         JsonParser json = JSON.createParser(text);
         try {
             for (boolean wrapper = startsWithWrapper(start); json.nextToken() != null; wrapper = false) {
@@ -67,6 +65,8 @@ final class JsonReader {
             }
         } catch (StreamReadException | StreamConstraintsException e) {
             throw new BadFileException("line " + json.currentLocation().getLineNr() + ": " + describe(e));
+        } catch (JacksonIOException e) {
+            throw new IOException("line " + json.currentLocation().getLineNr() + ": " + e.getOriginalMessage(), e);
         }
     }
 
@@ -160,12 +160,17 @@ final class JsonReader {
         boolean found = false;
         for (String name = json.nextName(); name != null; name = json.nextName()) {
             JsonToken token = json.nextToken();
-            if (token == JsonToken.START_OBJECT && name.equals("crs")) {
-                requireDegrees(line.getAsLong(), JsonText.of(json));
-            } else if (token.isStructStart() && (wrapper || record.hasType("FeatureCollection"))) {
+            boolean collection = wrapper || record.hasType("FeatureCollection");
+            // An item's own text of that name may be anything, such as a station's code.
+            if (name.equals("crs") && (token == JsonToken.START_OBJECT || collection)) {
+                record.foreignCrs |= Crs.isForeign(JsonText.of(json));
+            } else if (token.isStructStart() && collection) {
                 found |= findLists(json, name, line);
             } else {
                 record.add(name, json);
+            }
+            if (record.foreignCrs) {
+                throw new BadFileException("line " + line.getAsLong() + ": " + Crs.FOREIGN);
             }
         }
         record.finish(rows.chosen.values());
@@ -226,13 +231,6 @@ final class JsonReader {
     /** Whether it is meant as an item, good or bad. */
     private boolean isItem(JsonRecord record) {
         return record.isFeature() || shapes.containsKey(record.names) || Columns.score(record.names, rows.chosen) >= 2;
-    }
-
-    private static void requireDegrees(long line, String crs) {
-        if (!DEGREES_CRS.matcher(crs).find()) {
-            throw new BadFileException("line " + line + ": the file's crs is not WGS 84 degrees; convert it first, as"
-                    + " with ogr2ogr -t_srs EPSG:4326");
-        }
     }
 
     private void accept(long line, JsonRecord record) {

@@ -23,6 +23,8 @@ final class JsonRecord {
     @Nullable
     String fault;
 
+    boolean foreignCrs;
+
     private boolean geometry;
     private @Nullable JsonRecord properties;
 
@@ -112,6 +114,7 @@ final class JsonRecord {
             return;
         }
         Geometry shape = Geometry.read(json);
+        foreignCrs |= shape.hasForeignCrs();
         try {
             Position position = shape.position();
             put(LON, position.lon());

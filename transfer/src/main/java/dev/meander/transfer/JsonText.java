@@ -24,17 +24,29 @@ final class JsonText {
     static String of(JsonParser json) {
         JsonToken token = json.currentToken();
         if (token.isScalarValue()) {
-            return token == JsonToken.VALUE_NULL
-                            || (token.isNumeric() && json.getString().equals("NaN"))
-                    ? ""
-                    : json.getString();
+            return isMissing(json) ? "" : json.getString();
         }
         StringWriter text = new StringWriter();
         try (JsonGenerator copy = JsonReader.JSON.createGenerator(text)) {
-            copy.copyCurrentStructureExact(json);
+            copy.copyCurrentEvent(json);
+            while (!copy.streamWriteContext().inRoot()) {
+                if (!json.nextToken().isNumeric()) {
+                    copy.copyCurrentEvent(json);
+                } else if (isMissing(json)) {
+                    copy.writeNull();
+                } else {
+                    copy.writeNumber(json.getString());
+                }
+            }
         }
         Matcher wrapped = WRAPPED.matcher(text.getBuffer());
         return wrapped.matches() ? wrapped.group(1) : text.toString();
+    }
+
+    private static boolean isMissing(JsonParser json) {
+        JsonToken token = json.currentToken();
+        return token == JsonToken.VALUE_NULL
+                || (token.isNumeric() && json.getString().equals("NaN"));
     }
 
     /** Of the value at a path such as {@code gps.0}; empty if there is none. */

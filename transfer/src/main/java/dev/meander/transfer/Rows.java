@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
@@ -103,8 +104,8 @@ final class Rows {
 
     private void noteLeftOut(Columns columns) {
         List<String> rest = Arrays.stream(columns.rest)
+                .filter(column -> options.fieldColumns().stream().noneMatch(name -> columns.indexOf(name) == column))
                 .mapToObj(columns.names::get)
-                .filter(name -> !options.fieldColumns().contains(name))
                 .toList();
         if (!rest.isEmpty() && !options.restAsValue()) {
             note(
@@ -154,7 +155,7 @@ final class Rows {
                     throw notAnObject();
                 }
                 given.forEach((name, value) -> {
-                    if (value != null) {
+                    if (value != null && !value.equals(Double.NaN)) {
                         fields.put(
                                 (String) name, value instanceof Number number ? (Object) number.doubleValue() : value);
                     }
@@ -164,7 +165,7 @@ final class Rows {
             }
         }
         for (String name : options.fieldColumns()) {
-            int column = columns.names.indexOf(name);
+            int column = columns.indexOf(name);
             if (column < 0) {
                 note(name, () -> "some or all rows have no column " + Columns.quote(name) + " to make a field of");
             } else if (column < cells.size() && !cells.get(column).isEmpty()) {
@@ -195,7 +196,14 @@ final class Rows {
                     "spaces",
                     () -> "line " + line + ": the spaces around " + Columns.quote(cell) + " are kept in its name");
         }
-        return guarded && hasGuard(line, cell) ? new String(Guard.remove(cell), UTF_8) : cell;
+        if (!guarded || !hasGuard(line, cell)) {
+            return cell;
+        }
+        byte[] name = Guard.remove(cell);
+        if (!Utf8.isWellFormed(name)) {
+            throw new IllegalArgumentException("the name " + Columns.quote(cell) + " does not stand for UTF-8 text");
+        }
+        return new String(name, UTF_8);
     }
 
     private byte[] value(long line, Columns columns, List<String> cells, boolean guarded) {

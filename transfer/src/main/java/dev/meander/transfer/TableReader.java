@@ -30,18 +30,21 @@ final class TableReader {
         boolean padded = header.isPadded(start);
         boolean spacedQuotes = padded || start.contains(header.separator() + " \"");
         Iterator<TableRecord> records = TableRecord.read(text, header.separator(), spacedQuotes, columns::isRow);
+        boolean pastTitle = false;
         try {
             while (records.hasNext()) {
                 TableRecord record = records.next();
                 long line = record.line();
                 List<String> cells = record.cells();
-                if (isBlank(cells, 0) || cells.equals(header.names())) {
+                if (isBlank(cells, 0) || (cells.equals(header.names()) && !columns.hasPosition(cells))) {
                     continue;
                 }
                 if (line == header.line() && header.present()) {
                     continue;
                 }
-                if (line <= header.line()) {
+                // Sorting a file moves its header down among the rows.
+                pastTitle = pastTitle || line > header.line() || columns.hasPosition(cells);
+                if (!pastTitle) {
                     rows.note("title", () -> "the text at line " + line + " is taken for a title");
                 } else if (fits(line, cells, columns, rows)) {
                     rows.accept(

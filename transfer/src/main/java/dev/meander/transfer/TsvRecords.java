@@ -70,17 +70,22 @@ final class TsvRecords extends AbstractIterator<TableRecord> {
     /** The position after the closing quote, or -1 if the quote at {@code open} is only text. */
     private int quotedEnd(int open, boolean firstCell) {
         boolean holdsTab = false;
+        // Only such a tab can be a separator of the row that the cell starts in.
+        boolean tabInFirstLine = false;
+        boolean firstLine = true;
         for (int at = open + 1; ; at++) {
             int next = charAt(at);
             if (next < 0) {
                 return -1;
             } else if (next == '"' && charAt(++at) != '"') {
-                return endsCell(charAt(at)) && !(holdsTab && isRowAt(start)) ? at : -1;
+                return endsCell(charAt(at)) && !(tabInFirstLine && isRowAt(start)) ? at : -1;
             } else if (endsLine(next) && (holdsTab || !firstCell) && isRowAt(at + 1)) {
                 // A first cell's last line is always followed by a whole row's cells, so there it proves nothing.
                 return -1;
             }
+            firstLine &= !endsLine(next);
             holdsTab |= next == '\t';
+            tabInFirstLine |= firstLine && holdsTab;
         }
     }
 

@@ -1,0 +1,163 @@
+package dev.meander.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row is read as it was written, or is reported. In the samples, {@code `} is a double quote. */
+class ExactImportTest {
+    private static final String ED50 = "`crs`:{`type`:`name`,`properties`:{`name`:`EPSG:4230`}}";
+    private static final Map<Field, String> NUMBERED = Map.of(Field.ID, "1", Field.LAT, "2", Field.LON, "3");
+
+    @Test
+    void rowsAboveTheHeaderAreRows() {
+        Reading reading = read("a.csv", """
+                Stations
+                bikes,a,1,2,x
+                bikes,b,n/a,2,x
+                bikes,c,3,4
+                layer,id,lat,lon,value
+                shops,d,5,6,y
+                """);
+        assertThat(reading.items()).containsExactly("bikes/a 1.0 2.0 x", "bikes/c 3.0 4.0 ", "shops/d 5.0 6.0 y");
+        assertThat(reading.bad).singleElement().asString().startsWith("3:");
+    }
+
+    @Test
+    void aRowThatSpellsTheNumbersOfItsColumnsIsARow() {
+        assertThat(numbered("1,2,3\n4,5,6\n").rows).extracting(Row::id).containsExactly("1", "4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k1,n/a,n/a", "k1,NULL,null", "k1,-,?", "k1,52°31'N,13°24'E"})
+    void aFirstRowWithoutAPositionIsBadWhateverItsId(String first) {
+        Reading reading = numbered(first + "\nk2,10.5,20.5\n");
+        assertThat(reading.bad).singleElement().asString().startsWith("1:");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("k2");
+    }
+
+    @Test
+    void aQuotedTsvCellMayHaveTabsOnItsLaterLines() {
+        Reading reading = read("a.tsv", "id\tlat\tlon\tvalue\na\t1\t2\t`{\n\t``doors``: 12\n}`\nb\t3\t4\t`x\ny\tz`\n");
+        assertThat(reading.bad).isEmpty();
+        assertThat(reading.items())
+                .containsExactly("default/a 1.0 2.0 {\n\t\"doors\": 12\n}", "default/b 3.0 4.0 x\ny\tz");
+    }
+
+    @Test
+    void aDamagedGzipMemberIsNotTheEnd() throws IOException {
+        byte[] first = gzip("id,lat,lon\na,1,2\n");
+        byte[] whole = Bytes.concat(first, gzip("b,3,4\n"));
+        assertThat(Reading.of("a.csv.gz", whole, ReadOptions.DEFAULTS).rows).hasSize(2);
+
+        byte[] zeroed = whole.clone();
+        Arrays.fill(zeroed, first.length, first.length + 4, (byte) 0);
+        for (byte[] damaged : List.of(zeroed, Arrays.copyOf(whole, first.length + 5))) {
+            assertThatThrownBy(() -> Reading.of("a.csv.gz", damaged, ReadOptions.DEFAULTS))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("gzip");
+        }
+    }
+
+    @Test
+    void aJsonDocumentThatIsCutShortFailsAsAFileDoes() throws IOException {
+        byte[] whole = gzip(IntStream.range(0, 50_000)
+                .mapToObj(i -> "{\"id\":" + i + ",\"lat\":1,\"lon\":2}")
+                .collect(Collectors.joining(",\n", "[", "]")));
+        assertThatThrownBy(
+                        () -> Reading.of("a.geojson.gz", Arrays.copyOf(whole, whole.length / 2), ReadOptions.DEFAULTS))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("line ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{`id`:`a`,`geometry`:{`type`:`Point`," + ED50 + ",`coordinates`:[2,1]}}",
+                "{`id`:`a`,`geometry`:{`type`:`GeometryCollection`," + ED50
+                        + ",`geometries`:[{`type`:`Point`,`coordinates`:[2,1]}]}}",
+                "{`crs`:`EPSG:4230`,`features`:[{`id`:`a`,`lat`:1,`lon`:2}]}"
+            })
+    void anotherDatumStopsTheImportWhereverItIsNamed(String text) {
+        assertThatThrownBy(() -> read("a.geojson", text))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("WGS 84");
+        assertThat(read("a.geojson", text.replace("4230", "4326")).items()).containsExactly("default/a 1.0 2.0 ");
+    }
+
+    @Test
+    void aCellWithAnotherDatumIsABadRow() {
+        Reading reading = read("a.tsv", "id\tgeom\na\t{`type`:`Point`," + ED50 + ",`coordinates`:[2,1]}\n");
+        assertThat(reading.bad).singleElement().asString().contains("WGS 84");
+    }
+
+    @Test
+    void aMissingNumberIsNullAtAnyDepth() {
+        Reading json = read("a.jsonl", "{`id`:`a`,`lat`:1,`lon`:2,`fields`:{`x`:NaN,`y`:1},`value`:[NaN,-0.0,1e5]}");
+        assertThat(json.items()).containsExactly("default/a 1.0 2.0 [null,-0.0,1e5]");
+        assertThat(json.rows).extracting(Row::fields).containsExactly(Map.of("y", 1.0));
+        assertThat(read("a.tsv", "id\tlat\tlon\tfields\na\t1\t2\t{`x`:NaN,`y`:1}\n").rows)
+                .extracting(Row::fields)
+                .containsExactly(Map.of("y", 1.0));
+        assertThat(read("a.jsonl", "{`id`:`a`,`lat`:1,`lon`:2,`fields`:{`x`:Infinity}}").bad)
+                .hasSize(1);
+    }
+
+    @Test
+    void aFieldsColumnIsFoundAsOtherColumnsAre() {
+        Reading reading = Reading.of(
+                "a.csv",
+                "id, lat, lon, Battery\na, 1, 2, 80\n".getBytes(UTF_8),
+                new ReadOptions(null, UTF_8, null, Map.of(), false, false, List.of("battery")));
+        assertThat(reading.rows).extracting(Row::fields).containsExactly(Map.of("battery", 80.0));
+        assertThat(reading.notes).isEmpty();
+    }
+
+    @Test
+    void anEncodedIdThatIsNotTextIsABadRow() {
+        Reading reading = read("a.csv", "id,lat,lon\n'base64:/w==,1,2\n'base64:/g==,3,4\n");
+        assertThat(reading.rows).isEmpty();
+        assertThat(reading.bad).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\0=6*7", "a,\0=1+6", " \0\0@x"})
+    void noCellHasANulWhichASpreadsheetWouldDrop(String text) {
+        for (char separator : new char[] {',', '\t'}) {
+            String cell = Guard.add(text, separator);
+            assertThat(cell).matches("'base64:[\\w+/=]+");
+            assertThat(Guard.remove(cell)).asString(UTF_8).isEqualTo(text);
+        }
+    }
+
+    private static Reading read(String name, String text) {
+        return Reading.of(name, text.replace('`', '"'));
+    }
+
+    private static Reading numbered(String text) {
+        return Reading.of("a.csv", text.getBytes(UTF_8), new ReadOptions(null, UTF_8, null, NUMBERED, false, false));
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(packed)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return packed.toByteArray();
+    }
+}
