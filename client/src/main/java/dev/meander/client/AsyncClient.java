@@ -1,5 +1,7 @@
 package dev.meander.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
@@ -14,6 +16,7 @@ import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.LayerCount;
+import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.client.internal.read.Searches;
 import dev.meander.client.internal.write.Layout;
 import dev.meander.client.internal.write.SingleWrite;
@@ -44,7 +47,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The asynchronous client. No method throws or blocks: futures fail with a {@link MeanderException}. They complete on
+ * The asynchronous client. No method blocks, or throws but for a null: futures fail with a {@link MeanderException}. They complete on
  * one of the client's threads, so what depends on them must not block either. Writes of one item apply in the order of the calls.
  */
 public final class AsyncClient implements AutoCloseable {
@@ -80,9 +83,9 @@ public final class AsyncClient implements AutoCloseable {
         return new AsyncClient(one, new ClientLoops(1, number -> new ClientLoop(loop, network, onLoop, one, usage)));
     }
 
-    /** Inserts an item, or replaces all of it. */
+    /** Inserts an item, or replaces all of it. The value is copied, which a {@link #write} of {@link Write#put} spares. */
     public CompletableFuture<Outcome> put(String layer, String id, double lat, double lon, byte[] value) {
-        return checked(() -> write(Write.put(layer, id, lat, lon, value)));
+        return checked(() -> write(Write.put(layer, id, lat, lon, value.clone())));
     }
 
     /** The outcome says whether the item existed. */
@@ -131,16 +134,19 @@ public final class AsyncClient implements AutoCloseable {
 
     /** The whole answer. */
     public CompletableFuture<Answer> search(Search search) {
-        return call((scope, done) -> Searches.whole(scope, search.spec, found -> done.accept(new Answer(found))));
+        SearchSpec spec = search.spec;
+        return call((scope, done) -> Searches.whole(scope, spec, found -> done.accept(new Answer(found))));
     }
 
     /** A sorted search comes as one page. The last page's {@link Answer#explain} covers the whole search. */
     public Pages<Answer> stream(Search search) {
-        return pages((scope, pages) -> Searches.stream(scope, search.spec, pages, Answer::new));
+        SearchSpec spec = search.spec;
+        return pages((scope, pages) -> Searches.stream(scope, spec, pages, Answer::new));
     }
 
     public CompletableFuture<Long> count(Search search) {
-        return call((scope, done) -> Searches.count(scope, search.spec, done::accept));
+        SearchSpec spec = search.spec;
+        return call((scope, done) -> Searches.count(scope, spec, done::accept));
     }
 
     /** How many items a layer has. It asks each home for a number, and reads no items. */
@@ -229,7 +235,7 @@ public final class AsyncClient implements AutoCloseable {
         ClientLoop first = loops.first();
         first.visit(future::completeExceptionally, () -> {
             try {
-                future.complete(reader.apply(first.cluster.map));
+                future.complete(reader.apply(first.cluster().map));
             } catch (RuntimeException e) {
                 future.completeExceptionally(e);
             }
@@ -274,7 +280,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Sends any control request, through any server. */
     public CompletableFuture<ControlReply> control(ControlRequest request) {
-        return control(request, reply -> reply);
+        return control(requireNonNull(request), reply -> reply);
     }
 
     /** Fails every call in progress; a write that has been sent gets {@code OUTCOME_UNKNOWN}. */
@@ -306,16 +312,13 @@ public final class AsyncClient implements AutoCloseable {
         loops.forRead()
                 .open(
                         future::completeExceptionally,
-                        scope -> start.accept(scope, result -> {
-                            scope.end();
-                            future.complete(result);
-                        }));
+                        scope -> start.accept(scope, result -> scope.end(() -> future.complete(result))));
         return future;
     }
 
     private <T> Pages<T> pages(BiConsumer<Scope, PageQueue<T>> start) {
         ClientLoop own = loops.forRead();
-        PageQueue<T> pages = new PageQueue<>(own.loop, own::enter);
+        PageQueue<T> pages = new PageQueue<>(own::enter);
         own.open(pages::fail, scope -> {
             pages.fillFrom(scope);
             start.accept(scope, pages);

@@ -21,9 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocking client. It is safe to share, and starts threads and connections of its own as it needs them. Calls
@@ -42,9 +44,13 @@ public final class MeanderClient implements AutoCloseable {
     private MeanderClient(ClientOptions options, Security security) {
         Usage usage = new Usage();
         async = new AsyncClient(options, new ClientLoops(options.threads(), number -> {
-            NettyRuntime runtime = NettyRuntime.start("meander-client-" + number, security, MeanderClient::uncaught);
+            AtomicReference<ClientLoop> own = new AtomicReference<>();
+            NettyRuntime runtime =
+                    NettyRuntime.start("meander-client-" + number, security, error -> uncaught(own.get(), error));
             runtimes.add(runtime);
-            return new ClientLoop(runtime, runtime, runtime::inLoop, options, usage);
+            ClientLoop loop = new ClientLoop(runtime, runtime, runtime::inLoop, options, usage);
+            own.set(loop);
+            return loop;
         }));
         sliceWrites = Math.max(1, Math.min(SLICE_WRITES, options.maxWrites() / SLICES_IN_FLIGHT));
     }
@@ -186,11 +192,8 @@ public final class MeanderClient implements AutoCloseable {
             return;
         }
         async.close();
-        List<CompletableFuture<Void>> stopped = runtimes.stream()
-                .map(runtime -> CompletableFuture.runAsync(runtime::close, runtime))
-                .toList();
+        runtimes.forEach(runtime -> runtime.execute(runtime::close));
         if (!isOwnThread()) {
-            stopped.forEach(CompletableFuture::join);
             runtimes.forEach(NettyRuntime::close);
         }
     }
@@ -236,7 +239,11 @@ public final class MeanderClient implements AutoCloseable {
         }
     }
 
-    private static void uncaught(Throwable error) {
+    /** Also what is thrown below the client's own code, as while a frame is read. */
+    private static void uncaught(@Nullable ClientLoop loop, Throwable error) {
+        if (loop != null) {
+            loop.broke(error);
+        }
         Thread thread = Thread.currentThread();
         thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
     }

@@ -10,6 +10,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.read.DistinctRows;
 import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.HashPage;
 import dev.meander.client.internal.rows.SeenNames;
@@ -51,6 +52,17 @@ class StreamTest {
         }
 
         assertThat(drain(pages, Answer::size)).isEqualTo(ITEMS);
+    }
+
+    @Test
+    void aPageThatItsReaderGaveUpOnComesWithTheNextCall() {
+        for (long waitNanos : List.of(0L, 100 * MS)) {
+            Pages<Answer> pages = client.stream(ALL);
+            assertThat(pages.next().cancel(false)).isTrue();
+            cluster.loop.runFor(waitNanos);
+
+            assertThat(drain(pages, Answer::size)).isEqualTo(ITEMS);
+        }
     }
 
     @Test
@@ -119,7 +131,7 @@ class StreamTest {
     @Test
     void theNamesOfALargeReplyAreRememberedInSlicesWithOtherWorkBetween() {
         Scope scope = new Scope(
-                new Cluster(cluster.loop, cluster, List.of("n:1")),
+                new Cluster(cluster.loop, cluster, List.of("n:1"), new Stamps(cluster.loop)),
                 ClientOptions.of("n:1"),
                 new Scope.Group(new Usage()),
                 Long.MAX_VALUE,

@@ -14,6 +14,9 @@ final class VirtualLoop implements Loop {
 
     private record Task(long at, long order, Runnable body) {}
 
+    /** As a real loop does. */
+    boolean carriesOnAfterErrors;
+
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
     private final RandomGenerator random;
@@ -76,7 +79,13 @@ final class VirtualLoop implements Loop {
                 throw new AssertionError("the call never ended");
             }
             now = Math.max(now, task.at);
-            task.body.run();
+            try {
+                task.body.run();
+            } catch (OutOfMemoryError e) {
+                if (!carriesOnAfterErrors) {
+                    throw e;
+                }
+            }
         }
     }
 }

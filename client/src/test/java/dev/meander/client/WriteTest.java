@@ -47,6 +47,16 @@ class WriteTest {
     }
 
     @Test
+    void aPutSavesWhatItsArrayHeldAtTheCall() {
+        byte[] scratch = {'x'};
+        CompletableFuture<Outcome> put = client.put("a", "bike", 0, 0, scratch);
+        scratch[0] = 'y';
+        cluster.loop.await(put);
+
+        assertThat(text("bike")).isEqualTo("x");
+    }
+
+    @Test
     void aLostReplyIsRetriedUnderTheSameStampAfterTheHomeHasMoved() {
         leader.once(WRITE, (request, serve) -> {
             assertThat(serve.get().getWriteReply().getResults(0).hasFailure()).isFalse();

@@ -22,8 +22,9 @@ final class FrameWriter {
     private final CRC32C crc = new CRC32C();
     private final Sink sink = new Sink();
     // Small fields gather in this encoder's array, where protobuf is fastest. Rows and values pass straight through.
-    private final CodedOutputStream encoder = CodedOutputStream.newInstance(sink, 1024);
+    private CodedOutputStream encoder = newEncoder();
     private ByteBuf target = Unpooled.EMPTY_BUFFER;
+    private boolean inFrame;
 
     void write(Message message, ByteBuf out) {
         int start = begin(out);
@@ -42,7 +43,16 @@ final class FrameWriter {
         end(start);
     }
 
+    private CodedOutputStream newEncoder() {
+        return CodedOutputStream.newInstance(sink, 1024);
+    }
+
     private int begin(ByteBuf out) {
+        if (inFrame) {
+            // A throw has left part of another message in the encoder.
+            encoder = newEncoder();
+        }
+        inFrame = true;
         int start = out.writerIndex();
         target = out.writeLong(0);
         crc.reset();
@@ -53,6 +63,7 @@ final class FrameWriter {
         long length = (long) target.writerIndex() - start - HEADER_BYTES;
         target.setLong(start, (long) VERSION << 56 | length << 32 | crc.getValue());
         target = Unpooled.EMPTY_BUFFER;
+        inFrame = false;
     }
 
     private final class Sink extends OutputStream {

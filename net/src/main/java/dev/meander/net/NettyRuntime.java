@@ -133,7 +133,7 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
         if (loop.inEventLoop()) {
             loop.defer(task);
         } else {
-            loop.execute(() -> loop.defer(task));
+            loop.deferFromOutside(task);
         }
     }
 

@@ -52,7 +52,35 @@ final class PassLoop extends SingleThreadIoEventLoop {
     }
 
     void uncaught(Throwable e) {
-        onUncaught.accept(e);
+        try {
+            onUncaught.accept(e);
+        } catch (OutOfMemoryError stillFull) {
+            // Reporting it took memory, and the thread must live to end the calls that wait for it.
+        }
+    }
+
+    /** Netty would let the thread die of a throw outside a task, as in a write. */
+    @Override
+    protected void run() {
+        while (true) {
+            try {
+                super.run();
+                return;
+            } catch (Throwable e) {
+                uncaught(e);
+            }
+        }
+    }
+
+    /** From any thread. Netty would only log it if the task could not be queued. */
+    void deferFromOutside(Runnable task) {
+        execute(() -> {
+            try {
+                defer(task);
+            } catch (OutOfMemoryError e) {
+                uncaught(e);
+            }
+        });
     }
 
     void flushLater(Outbox outbox) {
@@ -86,7 +114,7 @@ final class PassLoop extends SingleThreadIoEventLoop {
             } while (!deferred.isEmpty() && System.nanoTime() - start < CHAIN_NANOS);
         }
         flushAll();
-        for (int left = postponedEarlier; left > 0; left--) {
+        for (int left = Math.min(postponedEarlier, postponed.size()); left > 0; left--) {
             guard(postponed.remove());
         }
         postponedEarlier = postponed.size();

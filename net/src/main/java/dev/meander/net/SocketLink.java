@@ -237,11 +237,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        close(Security.explain(failure));
-        Sockets.close(context.channel());
         if (failure instanceof Error) {
             loop.uncaught(failure);
         }
+        close(Security.explain(failure));
+        Sockets.close(context.channel());
     }
 
     private void readFrames() {

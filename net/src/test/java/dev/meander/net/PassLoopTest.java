@@ -22,6 +22,30 @@ class PassLoopTest {
     }
 
     @Test
+    void theThreadOutlivesAThrowOutsideATaskAndOneInItsReport() throws Exception {
+        PassLoop full = new PassLoop(Thread::new, failure -> {
+            throw new OutOfMemoryError("in the report");
+        });
+        EmbeddedChannel socket = new EmbeddedChannel() {
+            @Override
+            public EmbeddedChannel flush() {
+                full.defer(() -> ended.complete(List.of("alive")));
+                throw new OutOfMemoryError("in a write");
+            }
+        };
+        full.execute(() -> {
+            Outbox outbox = new Outbox(full, socket);
+            outbox.reserve(1).writeByte(1);
+            outbox.written();
+        });
+
+        assertThat(ended.get()).containsExactly("alive");
+        full.submit(() -> {}).get();
+        assertThat(full.isShuttingDown()).isFalse();
+        full.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
     void aPostponedTaskWaitsForTheNextPassAndItsReplies() throws Exception {
         List<String> events = new ArrayList<>();
         loop.execute(() -> loop.defer(() -> {

@@ -8,9 +8,9 @@ import dev.meander.client.internal.call.Intake;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.write.PendingWrite;
 import dev.meander.client.internal.write.WriteSpec;
-import dev.meander.client.internal.write.Writer;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import java.util.List;
@@ -18,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One thread of a client, with a map and connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
@@ -29,40 +30,110 @@ public final class ClientLoop {
 
     private static final double MANY_READS_ON_BUSY_LINK = 16;
 
-    public final Loop loop;
-    public final Cluster cluster;
+    /** So that a throw which comes again with each new session does not flood the servers with connections. */
+    private static final long RESTART_NANOS = 100_000_000;
+
     public final Usage usage;
+
+    private final Loop loop;
+    private final Network network;
     private final BooleanSupplier onLoop;
     private final ClientOptions options;
-    private final Writer writer;
-    private final Scope.Group reads;
+
+    /** Never cut: it is for what outlives a session. */
+    private final Fuse lasting;
+
+    /** They order this thread's writes, those of abandoned sessions too. */
+    private final Stamps stamps;
+
     private final Intake readIntake;
     private final Intake writeIntake;
+
+    /** Made beforehand, since there may be no memory when it is needed. */
+    private final Runnable abandon = this::abandon;
+
+    private volatile Session session;
     private volatile boolean closed;
+
+    /** What has broken the session, if anything has. */
+    private @Nullable Throwable thrown;
 
     /** {@code onLoop} says whether the caller is on this loop. */
     public ClientLoop(Loop loop, Network network, BooleanSupplier onLoop, ClientOptions options, Usage usage) {
         this.loop = loop;
+        this.network = network;
         this.usage = usage;
         this.onLoop = onLoop;
         this.options = options;
-        this.cluster = new Cluster(loop, network, options.servers());
-        this.writer = new Writer(cluster, options, usage);
-        this.reads = new Scope.Group(usage);
-        this.readIntake = new Intake(loop, options, usage, Intake.Kind.READS, cluster.peers::hasRoomForReads);
-        this.writeIntake = new Intake(loop, options, usage, Intake.Kind.WRITES, () -> true);
+        this.lasting = new Fuse(loop, this::broke);
+        this.stamps = new Stamps(loop);
+        this.session = new Session(new Fuse(loop, this::broke), network, options, usage, stamps);
+        this.readIntake = new Intake(
+                lasting,
+                options,
+                usage,
+                Intake.Kind.READS,
+                () -> thrown == null && cluster().peers.hasRoomForReads());
+        this.writeIntake = new Intake(lasting, options, usage, Intake.Kind.WRITES, () -> thrown == null);
+        HeapReserve.fill();
+    }
+
+    public Cluster cluster() {
+        return session.cluster;
     }
 
     void start() {
-        loop.execute(cluster::start);
+        session.fuse.execute(cluster()::start);
     }
 
     /** Starts with the servers that another thread knows, since those that the client was given may have gone by now. */
     void startFrom(ClientLoop other) {
-        loop.execute(() -> {
-            cluster.feed.adopt(other.cluster.feed.contacts());
-            cluster.start();
+        session.fuse.execute(() -> {
+            cluster().feed.adopt(other.cluster().feed.contacts());
+            cluster().start();
         });
+    }
+
+    /**
+     * Something was thrown on the loop. Every call that has started here fails, and later ones get a new session. It takes
+     * no memory, and leaves that work to a task of its own, since the thrower's callers may still be running.
+     */
+    public void broke(Throwable failure) {
+        session.fuse.cut();
+        thrown = thrown == null ? failure : thrown;
+        HeapReserve.spend();
+        loop.execute(abandon);
+    }
+
+    private void abandon() {
+        try {
+            if (thrown != null) {
+                failStartedCalls();
+                lasting.schedule(RESTART_NANOS, this::restart);
+            }
+        } catch (OutOfMemoryError stillFull) {
+            broke(stillFull);
+        }
+    }
+
+    private void failStartedCalls() {
+        String reason = "the client's thread met " + thrown;
+        session.abandon(reason);
+        MeanderException error = Errors.onLoop(ErrorCode.UNAVAILABLE, reason);
+        readIntake.recover(error);
+        writeIntake.recover(error);
+    }
+
+    private void restart() {
+        if (thrown != null && !closed) {
+            failStartedCalls();
+            HeapReserve.fill();
+            Session fresh = new Session(new Fuse(loop, this::broke), network, options, usage, stamps);
+            fresh.cluster.feed.adopt(cluster().feed.contacts());
+            session = fresh;
+            thrown = null;
+            fresh.cluster.start();
+        }
     }
 
     /**
@@ -70,21 +141,13 @@ public final class ClientLoop {
      * each connection has one thread too. From any thread.
      */
     double strain() {
-        double many = cluster.peers.hasBusyLink() ? MANY_READS_ON_BUSY_LINK : MANY_READS;
-        return Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + reads.running()) / many);
+        double many = cluster().peers.hasBusyLink() ? MANY_READS_ON_BUSY_LINK : MANY_READS;
+        return Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + session.reads.running()) / many);
     }
 
     /** Starts a call other than a write. From any thread, like the methods that follow. */
     public void open(Consumer<MeanderException> onFailure, Consumer<Scope> start) {
-        run(readIntake, 1, 0, onFailure, deadline -> {
-            if (reads.admits(options.maxReads())) {
-                start.accept(new Scope(cluster, options, reads, deadline, onFailure));
-            } else {
-                onFailure.accept(Errors.onLoop(
-                        ErrorCode.OVERLOADED,
-                        "this client has " + options.maxReads() + " reads in progress (maxReads)"));
-            }
-        });
+        run(readIntake, 1, 0, onFailure, deadline -> session.open(deadline, onFailure, start));
     }
 
     /** Runs a short task that counts as no read. */
@@ -92,28 +155,31 @@ public final class ClientLoop {
         run(readIntake, 1, 0, onFailure, deadline -> task.run());
     }
 
-    /** Either every write gets an outcome, or none is sent and {@code onRefusal} is called. */
-    public void submit(List<WriteSpec> writes, PendingWrite.Caller caller, Consumer<MeanderException> onRefusal) {
+    /**
+     * Either every write gets an outcome, or {@code onFailure} is called, perhaps again later. Then none was sent, unless
+     * the code is {@code OUTCOME_UNKNOWN}, which is the outcome of those that have none.
+     */
+    public void submit(List<WriteSpec> writes, PendingWrite.Caller caller, Consumer<MeanderException> onFailure) {
         long bytes = 0;
         for (WriteSpec write : writes) {
             bytes += write.bytes();
         }
-        run(writeIntake, writes.size(), bytes, onRefusal, deadline -> {
-            if (!writer.submit(writes, caller, deadline)) {
-                onRefusal.accept(Errors.onLoop(
-                        ErrorCode.OVERLOADED, "this client has too many writes in progress (maxWrites, or 256 MiB)"));
-            }
-        });
+        run(
+                writeIntake,
+                writes.size(),
+                bytes,
+                onFailure,
+                deadline -> session.submit(deadline, writes, caller, onFailure));
     }
 
     /** Runs the task on the loop, at once if the caller is there. */
     public void enter(Runnable task) {
         if (onLoop.getAsBoolean()) {
-            task.run();
+            lasting.run(task);
         } else if (closed) {
             throw new RejectedExecutionException(Errors.CLOSED);
         } else {
-            loop.execute(task);
+            lasting.execute(task);
         }
     }
 
@@ -123,16 +189,14 @@ public final class ClientLoop {
             unlessStopped(() -> {
                 readIntake.close();
                 writeIntake.close();
-                List.copyOf(reads.active).forEach(scope -> scope.fail(Errors.closed()));
-                writer.close();
-                cluster.close();
+                session.fuse.run(session::close);
             });
         }
     }
 
     private void unlessStopped(Runnable task) {
         try {
-            loop.execute(task);
+            lasting.execute(task);
         } catch (RejectedExecutionException e) {
             // The loop has stopped, and its links with it.
         }
@@ -146,7 +210,7 @@ public final class ClientLoop {
         if (closed) {
             onFailure.accept(Errors.closed());
         } else if (options.threads() == 1 && onLoop.getAsBoolean() && intake.isClear()) {
-            start.accept(loop.nanos() + options.timeout().toNanos());
+            lasting.run(() -> start.accept(loop.nanos() + options.timeout().toNanos()));
         } else {
             intake.offer(size, bytes, start, onFailure);
         }

@@ -1,5 +1,6 @@
 package dev.meander.client.internal;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.internal.write.PendingWrite;
@@ -24,6 +25,7 @@ public final class SplitBatch {
         int[] positions = new int[16];
 
         int answered;
+        boolean ended;
 
         void add(WriteSpec write, int position) {
             if (writes.size() == positions.length) {
@@ -36,17 +38,20 @@ public final class SplitBatch {
         @Override
         public void done(int index, Outcome outcome) {
             outcomes[positions[index]] = outcome;
-            if (++answered == writes.size() && endPart(true)) {
+            if (++answered == writes.size() && endPart(this, true)) {
                 complete();
             }
         }
 
-        void refused(MeanderException error) {
-            Outcome refusal = new Outcome(0, false, error);
+        /** The error is the outcome of each write that has none. */
+        void failed(MeanderException error) {
+            Outcome failure = new Outcome(0, false, error);
             for (int i = 0; i < writes.size(); i++) {
-                outcomes[positions[i]] = refusal;
+                if (outcomes[positions[i]] == null) {
+                    outcomes[positions[i]] = failure;
+                }
             }
-            if (!endPart(false)) {
+            if (!endPart(this, error.code() == ErrorCode.OUTCOME_UNKNOWN)) {
                 return;
             }
             if (anySent) {
@@ -82,16 +87,20 @@ public final class SplitBatch {
         for (int writer = 0; writer < parts.length; writer++) {
             Part part = parts[writer];
             if (part != null) {
-                loops.number(writer).submit(part.writes, part, part::refused);
+                loops.number(writer).submit(part.writes, part, part::failed);
             }
         }
         return batch.future;
     }
 
-    /** True for the last. */
-    private synchronized boolean endPart(boolean sent) {
-        anySent |= sent;
-        return --partsLeft == 0;
+    /** True once all have ended. */
+    private synchronized boolean endPart(Part part, boolean sent) {
+        if (!part.ended) {
+            part.ended = true;
+            anySent |= sent;
+            partsLeft--;
+        }
+        return partsLeft == 0;
     }
 
     private void complete() {

@@ -14,8 +14,7 @@ public final class AwaitMap extends Operation {
     @Override
     protected void advance() {
         if (cluster.feed.isWhole()) {
-            scope.end();
-            future.complete(null);
+            scope.end(() -> future.complete(null));
         } else if (cluster.isHopeless(null) || nanosLeft() <= 0) {
             fail(Errors.of(cluster.unavailable(null, "")));
         } else {

@@ -82,6 +82,9 @@ public final class Intake {
     private volatile long sheddingUntilNanos;
     private volatile boolean closed;
 
+    /** The call that the loop has taken from a queue, and has yet to start, refuse or queue again. */
+    private @Nullable Call inHand;
+
     /** No call starts while {@code hasRoom} is false. */
     public Intake(Loop loop, ClientOptions options, Usage usage, Kind kind, BooleanSupplier hasRoom) {
         this.hasRoom = hasRoom;
@@ -105,8 +108,9 @@ public final class Intake {
             refuse(fail, now);
             return;
         }
+        Call call = new Call(now, callSize, callBytes, start, fail);
         count(callSize, callBytes);
-        calls.add(new Call(now, callSize, callBytes, start, fail));
+        calls.add(call);
         try {
             startSoon();
         } catch (RejectedExecutionException e) {
@@ -143,6 +147,20 @@ public final class Intake {
         }
     }
 
+    /** After a throw on the loop, which may have dropped a call, or the task that starts them. */
+    public void recover(MeanderException error) {
+        if (inHand != null) {
+            inHand.fail.accept(error);
+            inHand = null;
+        }
+        if (closed) {
+            close();
+        } else {
+            scheduled.set(false);
+            startSoon();
+        }
+    }
+
     private void count(int callSize, long callBytes) {
         size.addAndGet(callSize);
         all.size.addAndGet(callSize);
@@ -166,14 +184,21 @@ public final class Intake {
 
     private void startSoon() {
         if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-            loop.execute(this::startSome);
+            try {
+                loop.execute(this::startSome);
+            } catch (OutOfMemoryError e) {
+                scheduled.set(false);
+                throw e;
+            }
         }
     }
 
     private void startSome() {
         if (!closed && !isEmpty() && !hasRoom.getAsBoolean()) {
             loop.schedule(RETRY_NANOS, this::startSome);
-            setOverdueAside(loop.nanos());
+            if (inHand == null) {
+                setOverdueAside(loop.nanos());
+            }
             return;
         }
         try {
@@ -181,6 +206,7 @@ public final class Intake {
             setOverdueAside(now);
             Call call;
             for (int room = kind.sizePerPass; room > 0 && !closed && (call = take()) != null; ) {
+                inHand = call;
                 if (isHopeless(call, now)) {
                     refuse(call.fail, now);
                 } else {
@@ -190,6 +216,7 @@ public final class Intake {
                     }
                     call.start.accept(call.calledNanos + timeoutNanos);
                 }
+                inHand = null;
             }
         } finally {
             scheduled.set(false);
@@ -204,12 +231,16 @@ public final class Intake {
         boolean shedding = now < sheddingUntilNanos;
         if (kind == Kind.READS && !shedding) {
             for (Call call; waitedNanos() > OVERDUE_NANOS && (call = calls.poll()) != null; ) {
+                inHand = call;
                 overdue.add(call);
+                inHand = null;
             }
         }
         for (Call call; (call = overdue.peek()) != null && (shedding || isHopeless(call, now)); ) {
             if ((call = take(overdue)) != null) {
+                inHand = call;
                 refuse(call.fail, now);
+                inHand = null;
             }
         }
     }

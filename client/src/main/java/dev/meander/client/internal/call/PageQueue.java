@@ -1,5 +1,7 @@
 package dev.meander.client.internal.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Pages;
@@ -19,28 +21,35 @@ public final class PageQueue<T> implements Pages<T> {
     private static final long ABANDONED_NANOS = 600_000_000_000L;
     private static final long PATROL_NANOS = 5_000_000_000L;
 
-    private final Loop loop;
     private final Executor toLoop;
-    private final ArrayDeque<T> pages = new ArrayDeque<>(4);
+
+    /** As the reader gets them, so that handing one over takes no memory. */
+    private final ArrayDeque<Optional<T>> pages = new ArrayDeque<>(4);
+
     private @Nullable Scope scope;
+
+    /** What the last call of {@link #next} gave. Its caller can complete it too, as by a timeout. */
     private @Nullable CompletableFuture<Optional<T>> reader;
+
+    /** The page with which this tried to complete it, if any. */
+    private Optional<T> offered = Optional.empty();
+
     private @Nullable MeanderException error;
     private Runnable onRoom = () -> {};
     private boolean finished;
     private boolean patrolling;
     private long readNanos;
 
-    public PageQueue(Loop loop, Executor toLoop) {
-        this.loop = loop;
+    public PageQueue(Executor toLoop) {
         this.toLoop = toLoop;
     }
 
     public void fillFrom(Scope scope) {
         this.scope = scope;
-        readNanos = loop.nanos();
+        readNanos = loop().nanos();
         if (finished) {
             // It was closed while it waited to start.
-            scope.end();
+            scope.end(() -> {});
         }
     }
 
@@ -54,7 +63,7 @@ public final class PageQueue<T> implements Pages<T> {
 
     public void add(T page) {
         if (!finished) {
-            pages.add(page);
+            pages.add(Optional.of(page));
             if (room() <= 0 && !patrolling) {
                 patrolling = true;
                 patrol();
@@ -65,7 +74,7 @@ public final class PageQueue<T> implements Pages<T> {
 
     public void finish(T lastPage) {
         if (!finished) {
-            pages.add(lastPage);
+            pages.add(Optional.of(lastPage));
             stop();
         }
     }
@@ -75,22 +84,15 @@ public final class PageQueue<T> implements Pages<T> {
         if (!finished) {
             this.error = error;
             pages.clear();
-            stop();
         }
+        stop();
     }
 
     @Override
     public CompletableFuture<Optional<T>> next() {
         CompletableFuture<Optional<T>> future = new CompletableFuture<>();
         try {
-            toLoop.execute(() -> {
-                if (reader != null) {
-                    future.completeExceptionally(Checks.invalid("the last page asked for has not come yet"));
-                } else {
-                    reader = future;
-                    serve();
-                }
-            });
+            toLoop.execute(() -> ask(future));
         } catch (RejectedExecutionException e) {
             future.completeExceptionally(Errors.closed());
         }
@@ -106,41 +108,63 @@ public final class PageQueue<T> implements Pages<T> {
         }
     }
 
-    private void stop() {
-        finished = true;
-        onRoom = () -> {};
-        if (scope != null) {
-            scope.end();
+    private void ask(CompletableFuture<Optional<T>> future) {
+        if (reader != null && !reader.isDone()) {
+            future.completeExceptionally(Checks.invalid("the last page asked for has not come yet"));
+            return;
         }
+        if (reader != null && offered.isPresent() && !holds(reader, offered)) {
+            pages.addFirst(offered);
+        }
+        reader = future;
+        offered = Optional.empty();
         serve();
     }
 
+    @SuppressWarnings("OptionalEquality") // the very page
+    private static <T> boolean holds(CompletableFuture<Optional<T>> done, Optional<T> page) {
+        return !done.isCompletedExceptionally() && done.join() == page;
+    }
+
+    private void stop() {
+        finished = true;
+        onRoom = () -> {};
+        if (scope == null || scope.hasEnded()) {
+            serve();
+        } else {
+            scope.end(this::serve);
+        }
+    }
+
     private void serve() {
-        CompletableFuture<Optional<T>> waiting = reader;
-        if (waiting == null || (pages.isEmpty() && !finished)) {
+        if (reader == null || reader.isDone() || (pages.isEmpty() && !finished)) {
             return;
         }
-        reader = null;
         if (error != null) {
-            waiting.completeExceptionally(error);
+            reader.completeExceptionally(error);
             return;
         }
         if (!finished && room() < CAPACITY - 1) {
-            readNanos = loop.nanos();
-            loop.execute(onRoom);
+            readNanos = loop().nanos();
+            loop().execute(onRoom);
         }
-        waiting.complete(Optional.ofNullable(pages.poll()));
+        offered = pages.isEmpty() ? Optional.empty() : pages.remove();
+        reader.complete(offered);
+    }
+
+    private Loop loop() {
+        return requireNonNull(scope).cluster.loop;
     }
 
     /** A stream that is neither read nor closed would hold its pages, and its share of the client, for ever. */
     private void patrol() {
         if (room() > 0) {
-            readNanos = loop.nanos();
+            readNanos = loop().nanos();
         }
-        if (loop.nanos() - readNanos > ABANDONED_NANOS) {
+        if (loop().nanos() - readNanos > ABANDONED_NANOS) {
             fail(Errors.onLoop(ErrorCode.UNAVAILABLE, "the stream was not read for ten minutes"));
         } else if (!finished) {
-            loop.schedule(PATROL_NANOS, this::patrol);
+            loop().schedule(PATROL_NANOS, this::patrol);
         }
     }
 }

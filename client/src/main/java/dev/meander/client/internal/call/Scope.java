@@ -6,6 +6,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -15,7 +16,9 @@ import java.util.function.UnaryOperator;
 public final class Scope {
     /** The calls that are in progress on one thread. */
     public static final class Group {
-        public final Set<Scope> active = new LinkedHashSet<>();
+        /** Until their callers have been told how they ended. */
+        private final Set<Scope> active = new LinkedHashSet<>();
+
         private final AtomicInteger running = new AtomicInteger();
         private final Usage usage;
 
@@ -28,13 +31,19 @@ public final class Scope {
             return running.get();
         }
 
-        /** If true, a scope must follow, and gives the place back when it ends. */
-        public boolean admits(int maxReads) {
-            if (usage.reads.incrementAndGet() <= maxReads) {
-                return true;
+        public void failAll(MeanderException error) {
+            List.copyOf(active).forEach(scope -> scope.fail(error));
+        }
+
+        /** Fails even a call that a throw has stopped as it was ending. If this throws too, it can be repeated. */
+        public void abandon(MeanderException error) {
+            for (Scope scope : List.copyOf(active)) {
+                // A table that was being changed must not go back to the pool.
+                scope.releaseTables = () -> {};
+                scope.release();
+                scope.onFailure.accept(scope.rewording.apply(error));
+                scope.leave();
             }
-            usage.reads.decrementAndGet();
-            return false;
         }
     }
 
@@ -47,6 +56,7 @@ public final class Scope {
     private long heldBytes;
     private long deadlineNanos;
     private int parts;
+    private boolean admitted;
     private boolean ended;
     private boolean patient;
     private UnaryOperator<MeanderException> rewording = UnaryOperator.identity();
@@ -64,7 +74,17 @@ public final class Scope {
         this.deadlineNanos = deadlineNanos;
         this.onFailure = onFailure;
         group.active.add(this);
-        group.running.lazySet(group.active.size());
+    }
+
+    /** Takes one of the client's places for reads, or fails the call. */
+    public boolean admit() {
+        admitted = true;
+        group.running.lazySet(group.running.get() + 1);
+        if (group.usage.reads.incrementAndGet() > options.maxReads()) {
+            fail(Errors.onLoop(
+                    ErrorCode.OVERLOADED, "this client has " + options.maxReads() + " reads in progress (maxReads)"));
+        }
+        return !ended;
     }
 
     public boolean hasEnded() {
@@ -132,17 +152,31 @@ public final class Scope {
         return table;
     }
 
-    public void end() {
+    /** Ends the call, unless it has ended. Until {@code tell} has returned, the caller is still owed a word. */
+    public void end(Runnable tell) {
+        if (!ended) {
+            release();
+            tell.run();
+            leave();
+        }
+    }
+
+    private void release() {
         if (!ended) {
             ended = true;
-            group.active.remove(this);
-            group.running.lazySet(group.active.size());
-            group.usage.reads.decrementAndGet();
-            releaseTables.run();
+            if (admitted) {
+                group.running.lazySet(group.running.get() - 1);
+                group.usage.reads.decrementAndGet();
+            }
             if (countedBytes() > 0) {
                 group.usage.answerBytes.addAndGet(-heldBytes);
             }
+            releaseTables.run();
         }
+    }
+
+    private void leave() {
+        group.active.remove(this);
     }
 
     /** Small answers do not count: they are never the cause, and {@code maxReads} bounds them. */
@@ -151,9 +185,6 @@ public final class Scope {
     }
 
     public void fail(MeanderException error) {
-        if (!ended) {
-            end();
-            onFailure.accept(rewording.apply(error));
-        }
+        end(() -> onFailure.accept(rewording.apply(error)));
     }
 }

@@ -30,14 +30,14 @@ public final class Cluster {
     public final HedgeDelay hedgeDelay;
     public final HedgeBudget hedges = new HedgeBudget();
 
-    public Cluster(Loop loop, Network network, List<String> seeds) {
+    public Cluster(Loop loop, Network network, List<String> seeds, Stamps stamps) {
         this.loop = loop;
         calls = new Calls(loop, network);
         alarms = new Alarms(loop);
         hedgeDelay = new HedgeDelay(loop);
         outages = new Outages(loop, map);
         throttle = new Throttle(loop);
-        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay);
+        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay, stamps);
         keepAlive = new KeepAlive(loop, peers);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, map, peers, seeds);

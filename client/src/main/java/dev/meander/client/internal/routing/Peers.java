@@ -42,9 +42,9 @@ public final class Peers {
     private volatile boolean busyLink;
     private long busyUntilNanos;
 
-    Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay) {
+    Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay, Stamps stamps) {
         this.loop = loop;
-        this.stamps = new Stamps(loop);
+        this.stamps = stamps;
         this.calls = calls;
         this.reads = reads;
         this.hedgeDelay = hedgeDelay;

@@ -15,7 +15,7 @@ public final class Stamps {
 
     private long lastAheadMicros = aheadMicros;
 
-    Stamps(Loop loop) {
+    public Stamps(Loop loop) {
         this.loop = loop;
     }
 

@@ -26,6 +26,11 @@ final class WriteOrder {
     private final Consumer<PendingWrite> release;
     private final Usage usage;
 
+    /** Its part of {@link #usage}. */
+    private int heldWrites;
+
+    private long heldBytes;
+
     WriteOrder(Usage usage, Consumer<PendingWrite> release) {
         this.usage = usage;
         this.release = release;
@@ -37,14 +42,28 @@ final class WriteOrder {
             usage.writes.addAndGet(-writes.size());
             return false;
         }
+        heldWrites += writes.size();
         long bytes = 0;
         for (int i = 0; i < writes.size(); i++) {
             PendingWrite pending = new PendingWrite(writes.get(i), caller, i, deadlineNanos);
             bytes += pending.bytes();
             add(pending);
         }
+        heldBytes += bytes;
         usage.writeBytes.addAndGet(bytes);
         return true;
+    }
+
+    void abandon() {
+        giveBack(heldWrites, heldBytes);
+        lines.clear();
+    }
+
+    private void giveBack(int writes, long bytes) {
+        heldWrites -= writes;
+        heldBytes -= bytes;
+        usage.writes.addAndGet(-writes);
+        usage.writeBytes.addAndGet(-bytes);
     }
 
     boolean isEmpty() {
@@ -77,8 +96,7 @@ final class WriteOrder {
         for (PendingWrite earlier : pending.superseded) {
             bytes += earlier.bytes();
         }
-        usage.writes.addAndGet(-1 - pending.superseded.size());
-        usage.writeBytes.addAndGet(-bytes);
+        giveBack(1 + pending.superseded.size(), bytes);
         Line line = lines.remove(pending.write.name);
         if (line != null && !line.waiting.isEmpty()) {
             lines.put(pending.write.name, line);

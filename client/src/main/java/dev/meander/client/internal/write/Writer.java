@@ -69,6 +69,11 @@ public final class Writer implements Lanes.Owner {
         flush();
     }
 
+    /** Gives its share of the client's limits back, and no outcomes. It is of no use after that. */
+    public void abandon() {
+        order.abandon();
+    }
+
     @Override
     public void reconsider(PendingWrite pending) {
         ready.add(pending);
