@@ -1,11 +1,9 @@
 package dev.meander.launch;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.meander.protocol.Durable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -78,7 +76,8 @@ final class ClusterFile {
      * fails halfway, so that no process that was started is forgotten.
      */
     static synchronized void update(Path dir, Consumer<ClusterFile> change) {
-        try (FileChannel lock = FileChannel.open(Files.createDirectories(dir).resolve("cluster.lock"), CREATE, WRITE)) {
+        try (FileChannel lock =
+                FileChannel.open(Durable.createDirectories(dir).resolve("cluster.lock"), CREATE, WRITE)) {
             lock.lock();
             ClusterFile file = Files.exists(dir.resolve(NAME)) ? read(dir) : new ClusterFile();
             try {
@@ -87,9 +86,7 @@ final class ClusterFile {
                 if (!file.nodes.isEmpty()) {
                     // The folder may have been moved or copied.
                     file.nodes.forEach(node -> node.dir = dir.resolve(node.name).toString());
-                    Path next = dir.resolve(NAME + ".next");
-                    Files.write(next, JSON.writeValueAsBytes(file), CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
-                    Files.move(next, dir.resolve(NAME), ATOMIC_MOVE);
+                    Durable.replace(dir.resolve(NAME), JSON.writeValueAsBytes(file));
                 }
             }
         } catch (IOException e) {

@@ -1,5 +1,9 @@
 package dev.meander.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.meander.protocol.Durable;
 import dev.meander.protocol.Link.Access;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -62,7 +66,7 @@ public final class Credentials {
 
     /** The hosts are the names and addresses, besides loopback, under which HTTP and Redis clients reach gateways. */
     public static void create(Path dir, List<String> hosts) throws IOException {
-        Files.createDirectories(dir, permissions("rwx------"));
+        Durable.createDirectories(dir, permissions("rwx------"));
         try (Stream<Path> present = Files.list(dir)) {
             if (present.findAny().isPresent()) {
                 throw new IOException(dir + " is not empty; credentials are never overwritten");
@@ -90,8 +94,7 @@ public final class Credentials {
         Path newNode = dir.resolve(NODE_FOLDER);
         String authorities = both(oldNode, newNode, CredentialFiles.AUTHORITY);
         for (Path shown : List.of(oldNode, newNode)) {
-            Path stage =
-                    Files.createDirectory(dir.resolve(shown.equals(oldNode) ? "1" : "2"), permissions("rwx------"));
+            Path stage = createPrivate(dir.resolve(shown.equals(oldNode) ? "1" : "2"));
             Path node = folder(stage.resolve(NODE_FOLDER), authorities);
             copy(shown, node, CredentialFiles.CERTIFICATE);
             copy(shown, node, CredentialFiles.KEY);
@@ -200,8 +203,13 @@ public final class Credentials {
     }
 
     private static Path folder(Path folder, String authorities) throws IOException {
+        writePrivate(createPrivate(folder).resolve(CredentialFiles.AUTHORITY), authorities);
+        return folder;
+    }
+
+    private static Path createPrivate(Path folder) throws IOException {
         Files.createDirectory(folder, permissions("rwx------"));
-        writePrivate(folder.resolve(CredentialFiles.AUTHORITY), authorities);
+        Durable.entry(folder);
         return folder;
     }
 
@@ -214,7 +222,8 @@ public final class Credentials {
     }
 
     private static void writePrivate(Path file, String content) throws IOException {
-        Files.writeString(Files.createFile(file, permissions("rw-------")), content);
+        Durable.write(Files.createFile(file, permissions("rw-------")), content.getBytes(UTF_8), WRITE);
+        Durable.entry(file);
     }
 
     private static FileAttribute<?> permissions(String mode) {

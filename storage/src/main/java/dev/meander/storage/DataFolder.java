@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.protocol.Durable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     static DataFolder lock(Path given) throws IOException {
-        Path dir = Files.createDirectories(given).toRealPath();
+        Path dir = Durable.createDirectories(given);
         String inUse = "the data folder " + given + " is in use by another server";
         if (!LOCKED_HERE.add(dir)) {
             throw new IOException(inUse);
@@ -102,7 +103,6 @@ final class DataFolder implements AutoCloseable {
         new Segments(unfinished.resolve(LOG), medium, 0).extendTo(0);
         Manifest.create(unfinished, new Manifest.Contents(Commit.FIRST, new TreeMap<>(), false));
         writeFormat(unfinished);
-        Sync.directory(dir.resolve(".."));
         Files.move(unfinished, data(), ATOMIC_MOVE);
     }
 

@@ -65,6 +65,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         LogReader.Contents contents = stored.log;
         Manifest manifest = new Manifest(folder.data(), stored.manifest);
         Checkpoint checkpoint = manifest.latest().checkpoint();
+        long end = contents.end();
         if (!readOnly) {
             if (contents.doubtful()) {
                 LOG.warn("the log fails its checksum at its end, sector {}, and is cut there", contents.end());
@@ -76,14 +77,14 @@ public final class FileDisk implements Disk, AutoCloseable {
                     new Commit(manifest.latest().sequence() + 1, checkpoint, found.doubtfulTail(), stored.runs.ids());
             space.retryWhileFull(() -> manifest.write(again, Map.of()));
             files.deleteStrays();
-            segments.settle(contents);
+            end = segments.settle(contents, space);
         }
         store = new Store(files, stored.runs, manifest, medium.leastSliceBytes(), space, reporter, workers);
         checkpoints = checkpoint.number();
         appendedBatches = checkpoint.batches() + contents.batches().size();
         syncedBatches = appendedBatches;
         space.check(store.storedBytes());
-        log = new Log(segments, contents.end(), space, reporter);
+        log = new Log(segments, end, space, reporter);
         if (contents.markedCheckpoint() < checkpoints) {
             log.mark(checkpoints, () -> {});
         }

@@ -48,16 +48,20 @@ final class Sector {
     }
 
     static State state(ByteBuffer sector, long expectedPosition) {
-        long position = sector.getLong(4);
+        long position = position(sector);
         if (sector.getInt(0) != checksum(sector, 0) || position > expectedPosition) {
             return State.DAMAGED;
         }
         return position == expectedPosition ? State.CURRENT : State.OLD;
     }
 
+    static long position(ByteBuffer sector) {
+        return sector.getLong(4);
+    }
+
     /** The position of the first sector of this one's group. */
     static long groupStart(ByteBuffer sector) {
-        return sector.getLong(4) - sector.getInt(12);
+        return position(sector) - sector.getInt(12);
     }
 
     private static int checksum(ByteBuffer sectors, int at) {

@@ -3,6 +3,7 @@ package dev.meander.storage;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ final class Segments implements AutoCloseable {
     /** Linux caches a file in pieces as large as the writes that made it, and a sync walks every piece it touches. */
     private static final int BLANK_SECTORS_PER_WRITE = 32;
 
+    private static final int SECTORS_PER_PAGE = Sector.PAGE_BYTES / Sector.BYTES;
     private static final String SUFFIX = ".log";
 
     /** How the files are cut, and the log synced. */
@@ -33,6 +35,7 @@ final class Segments implements AutoCloseable {
     private final Path dir;
     private final Medium medium;
     private final int sectors;
+    private final LogTail tail;
 
     // Segments first to last exist, and their names are durable.
     private long first;
@@ -51,6 +54,7 @@ final class Segments implements AutoCloseable {
         this.dir = dir;
         this.medium = medium;
         this.sectors = medium.segmentSectors;
+        this.tail = new LogTail(dir);
         long newest = start / sectors - 1;
         first = newest + 1;
         while (Presence.exists(file(newest + 1))) {
@@ -77,27 +81,48 @@ final class Segments implements AutoCloseable {
             cached = ByteBuffer.wrap(Files.readAllBytes(file));
             cachedNumber = number;
         }
-        return cached.slice((int) (position % sectors) * Sector.BYTES, Sector.BYTES);
+        return tail.mend(cached.slice((int) (position % sectors) * Sector.BYTES, Sector.BYTES), position);
     }
 
     /**
-     * Makes the disk agree with what recovery read. The last group may be in the page cache alone, and after a failed
-     * sync the cache even calls it clean, so it is written again. What is left of a torn group is erased, or a later
-     * tear could splice the two into one that looks whole.
+     * Makes the disk agree with what recovery read, and gives the position at which the log goes on. The last group may
+     * be in the page cache alone, and after a failed sync the cache even calls it clean, so it is written again. What is
+     * left of a torn group is erased, or a later tear could splice the two into one that looks whole. A log that ends
+     * within a page, as one of format 1 may, gets an empty group that fills the page.
+     *
+     * <p>These are the only writes to pages that may hold synced groups, so those are first copied to the {@link LogTail}.
      */
-    void settle(LogReader.Contents contents) throws IOException {
-        ByteBuffer blank = Sector.blanks(1);
-        for (long position = contents.lastGroup(); position < contents.tornEnd(); position++) {
-            ByteBuffer sector = position < contents.end() ? sector(position) : null;
-            write(position, sector == null ? blank.clear() : sector);
+    long settle(LogReader.Contents contents, Space space) throws IOException {
+        long from = contents.lastGroup() - contents.lastGroup() % SECTORS_PER_PAGE;
+        ByteBuffer pages = ByteBuffer.allocate(Math.toIntExact((contents.end() - from) * Sector.BYTES));
+        for (long position = from; position < contents.end(); position++) {
+            pages.put(requireNonNull(sector(position)));
         }
-        for (long number = contents.lastGroup() / sectors; number <= last; number++) {
+        long end = Sector.wholePages(contents.end() * Sector.BYTES) / Sector.BYTES;
+        space.retryWhileFull(() -> {
+            tail.keep(pages.array());
+            extendTo(end);
+        });
+        write(from, pages.flip());
+        ByteBuffer blank = Sector.blanks(1);
+        for (long position = contents.end(); position < contents.tornEnd(); position++) {
+            write(position, blank.clear());
+        }
+        for (long number = from / sectors; number <= last; number++) {
             select(number);
         }
         sync();
+        if (end > contents.end()) {
+            GroupWriter filler = new GroupWriter(this::write, contents.end());
+            filler.begin(0);
+            filler.end();
+            sync();
+        }
+        tail.discard();
         Sync.directory(dir);
         cached = ByteBuffer.allocate(0);
         cachedNumber = -1;
+        return end;
     }
 
     /** Makes the segments up to the one that holds this position. May be tried again after a failure. */

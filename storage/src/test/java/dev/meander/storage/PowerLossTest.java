@@ -2,6 +2,7 @@ package dev.meander.storage;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -90,8 +91,76 @@ class PowerLossTest {
                     driver.append(value(++acknowledged));
                 }
             }
-            volume.losePower(0);
+            volume.losePower(0, 0);
             try (Driver driver = new Driver(dir, Driver.SMALL)) {
+                check(driver);
+            }
+        }
+    }
+
+    /** The first loss of power tears a group, and the second spoils every page that the next start is writing. */
+    @Test
+    void aStartPutsNoSyncedGroupAtRisk() throws IOException {
+        boolean finished = false;
+        for (int steps = 0; !finished; steps++) {
+            Path root = Files.createDirectory(temp.toRealPath().resolve("volume-" + steps));
+            VolatileVolume volume = new VolatileVolume(root, random);
+            Path dir = new WatchedFileSystem(volume).watch(root.resolve("server"));
+            try (Driver driver = new Driver(dir, SHORT)) {
+                driver.append(value(1));
+                acknowledged = 1;
+                volume.stopAfter(1);
+                assertThatThrownBy(() -> driver.append(value(2))).isInstanceOf(IllegalStateException.class);
+            }
+            volume.losePower(0.5, 0);
+            volume.stopAfter(steps);
+            finished = open(dir, volume);
+            volume.losePower(0.5, 1);
+            volume.stopAfter(Long.MAX_VALUE);
+            try (Driver driver = new Driver(dir, SHORT)) {
+                check(driver);
+            }
+        }
+    }
+
+    /** Format 1 ends its groups anywhere in a page. */
+    @Test
+    void neitherAMigrationNorTheFirstNewGroupPutsAnOldOneAtRisk() throws IOException {
+        List<String> before = describe(unpackFormatOne(temp.resolve("reference")));
+        boolean finished = false;
+        for (int steps = 0; !finished; steps++) {
+            Path root = temp.toRealPath().resolve("volume");
+            Path server = unpackFormatOne(root);
+            VolatileVolume volume = new VolatileVolume(root, random);
+            volume.stopAfter(steps);
+            try (Driver driver = new Driver(new WatchedFileSystem(volume).watch(server), SHORT)) {
+                driver.append(value(1));
+                finished = true;
+            } catch (IOException | IllegalStateException e) {
+                assertThat(volume.hasStopped()).isTrue();
+            }
+            volume.losePower(1, 1);
+            new Driver(server, SHORT).close();
+            assertThat(describe(server)).as("stopped after %d steps", steps).startsWith(before.toArray(String[]::new));
+            Folders.delete(root);
+        }
+    }
+
+    @Test
+    void foldersThatWereMadeAboveTheDataAreDurable() throws IOException {
+        for (int steps = 0; steps < 8; steps++) {
+            Path root = Files.createDirectory(temp.toRealPath().resolve("volume-" + steps));
+            VolatileVolume volume = new VolatileVolume(root, random);
+            Path dir = new WatchedFileSystem(volume).watch(root.resolve("a/b/server"));
+            volume.stopAfter(steps);
+            open(dir, volume);
+            volume.stopAfter(Long.MAX_VALUE);
+            try (Driver driver = new Driver(dir, SHORT)) {
+                driver.append(value(1));
+                acknowledged = 1;
+            }
+            volume.losePower(0, 0);
+            try (Driver driver = new Driver(dir, SHORT)) {
                 check(driver);
             }
         }

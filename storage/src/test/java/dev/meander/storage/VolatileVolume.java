@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * What a volume has made durable, by the least that POSIX promises. The files themselves stand for the page cache. After
  * a loss of power each unsynced sector, and each unsynced change to a folder, is there or not by chance, and a page that
- * was being changed may be garbage. {@link WatchedFileSystem} tells it of every change, under this object's lock.
+ * was being written may be garbage, even if it was given the bytes that it had. {@link WatchedFileSystem} tells it of every change, under this object's lock.
  */
 final class VolatileVolume {
     sealed interface Node {}
@@ -68,13 +68,13 @@ final class VolatileVolume {
 
     /** No file may be open. Leaves the real folder as the volume would be found afterwards. */
     synchronized void losePower() throws IOException {
-        losePower(new double[] {0, 0.5, 0.9}[random.nextInt(3)]);
+        losePower(new double[] {0, 0.5, 0.9}[random.nextInt(3)], new double[] {0, 0, 0.3, 1}[random.nextInt(4)]);
     }
 
-    /** Each unsynced change is there with this chance. */
-    synchronized void losePower(double chance) throws IOException {
+    /** Each unsynced change is there with the first chance, and each page that has one is garbage with the second. */
+    synchronized void losePower(double chance, double spoiling) throws IOException {
         MoreFiles.deleteDirectoryContents(root, RecursiveDeleteOption.ALLOW_INSECURE);
-        restore(top, root, chance);
+        restore(top, root, chance, spoiling);
         top = (Folder) load(root);
     }
 
@@ -86,6 +86,10 @@ final class VolatileVolume {
     }
 
     Node find(Path path) {
+        if (!path.normalize().startsWith(root)) {
+            // One of the folders above the volume, which are durable.
+            return new Folder();
+        }
         Node node = top;
         Path relative = root.relativize(path.normalize());
         for (Path name : relative.toString().isEmpty() ? List.<Path>of() : relative) {
@@ -159,16 +163,20 @@ final class VolatileVolume {
         return bytes;
     }
 
-    private void restore(Node node, Path path, double chance) throws IOException {
+    private void restore(Node node, Path path, double chance, double spoiling) throws IOException {
         switch (node) {
             case File file -> {
                 int length = random.nextDouble() < chance ? file.cached.length : file.durable.length;
                 byte[] bytes = written(file, length, chance);
                 int changed = Arrays.mismatch(bytes, Arrays.copyOf(file.durable, length));
                 if (changed >= 0 && random.nextInt(4) == 0) {
-                    int page = changed / Sector.PAGE_BYTES * Sector.PAGE_BYTES;
-                    Arrays.fill(bytes, page, Math.min(length, page + Sector.PAGE_BYTES), (byte) 0x5A);
+                    spoilPage(bytes, changed);
                 }
+                file.dirtySectors.stream()
+                        .map(sector -> sector * Sector.BYTES / Sector.PAGE_BYTES)
+                        .distinct()
+                        .filter(_ -> random.nextDouble() < spoiling)
+                        .forEach(page -> spoilPage(bytes, page * Sector.PAGE_BYTES));
                 Files.write(path, bytes);
             }
             case Folder folder -> {
@@ -177,10 +185,15 @@ final class VolatileVolume {
                         .filter(_ -> random.nextDouble() < chance)
                         .forEach(change -> apply(change, folder.durable));
                 for (Map.Entry<String, Node> entry : folder.durable.entrySet()) {
-                    restore(entry.getValue(), path.resolve(entry.getKey()), chance);
+                    restore(entry.getValue(), path.resolve(entry.getKey()), chance, spoiling);
                 }
             }
         }
+    }
+
+    private static void spoilPage(byte[] file, int at) {
+        int page = Math.min(file.length, at / Sector.PAGE_BYTES * Sector.PAGE_BYTES);
+        Arrays.fill(file, page, Math.min(file.length, page + Sector.PAGE_BYTES), (byte) 0x5A);
     }
 
     private static Node load(Path path) throws IOException {

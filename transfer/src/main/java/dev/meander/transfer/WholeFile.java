@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.meander.protocol.Durable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -50,9 +51,7 @@ public final class WholeFile {
         } finally {
             Files.deleteIfExists(partial);
         }
-        try (FileChannel folder = FileChannel.open(target.resolveSibling("."))) {
-            folder.force(true);
-        }
+        Durable.entry(target);
     }
 
     private static void copyAccess(Path from, Path to) throws IOException {

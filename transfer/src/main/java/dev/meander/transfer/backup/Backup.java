@@ -9,6 +9,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.protocol.Durable;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Retry;
@@ -78,7 +79,7 @@ public final class Backup {
             }
             long items = layers.values().stream().mapToLong(Long::longValue).sum();
             begun(servers);
-            Files.createDirectories(dir);
+            Durable.createDirectories(dir);
             Path lockFile = dir.resolve(share.lockFile());
             try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
                 if (lock.tryLock() == null) {
