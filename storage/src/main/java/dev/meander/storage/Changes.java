@@ -2,6 +2,7 @@ package dev.meander.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.MessageLite;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.util.ArrayDeque;
@@ -47,7 +48,7 @@ public final class Changes {
         void cullRows(Span span, byte[] prefix);
 
         /** Null deletes it. */
-        void setRecord(long id, byte @Nullable [] value);
+        void setRecord(long id, @Nullable RecordValue value);
     }
 
     /** A change other than a row's, and how many row changes came before it. */
@@ -108,7 +109,15 @@ public final class Changes {
 
     /** Keeps the array, which must not change afterwards. */
     public void putRecord(long id, byte[] value) {
-        add(value.length, target -> target.setRecord(id, value));
+        add(value.length, target -> target.setRecord(id, new RecordValue.OfArray(value)));
+    }
+
+    /**
+     * Keeps the message until the record is replaced, and makes no copy of its bytes. They do not count among these
+     * changes' {@link #bytes}, so it is for a record whose large parts the caller holds and bounds anyway.
+     */
+    public void putRecord(long id, MessageLite value) {
+        add(0, target -> target.setRecord(id, new RecordValue.OfMessage(value)));
     }
 
     public void deleteRecord(long id) {
@@ -194,11 +203,11 @@ public final class Changes {
             }
 
             @Override
-            public void setRecord(long id, byte @Nullable [] value) {
+            public void setRecord(long id, @Nullable RecordValue value) {
                 if (value == null) {
                     target.deleteRecord(id);
                 } else {
-                    target.putRecord(id, value);
+                    target.putRecord(id, value.toArray());
                 }
             }
         });

@@ -18,7 +18,7 @@ final class NetChanges implements Changes.PackedTarget {
 
     final SpanSet erased = new SpanSet();
     final Culls culls = new Culls();
-    final Map<Long, Optional<byte[]>> records = new HashMap<>();
+    final Map<Long, Optional<RecordValue>> records = new HashMap<>();
 
     // Row changes in the order given. Sorting objects instead took most of a checkpoint's time.
     private final byte[][] arrays;
@@ -89,7 +89,7 @@ final class NetChanges implements Changes.PackedTarget {
     }
 
     @Override
-    public void setRecord(long id, byte @Nullable [] value) {
+    public void setRecord(long id, @Nullable RecordValue value) {
         records.put(id, Optional.ofNullable(value));
     }
 

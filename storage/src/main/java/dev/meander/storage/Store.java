@@ -261,7 +261,7 @@ final class Store {
     }
 
     /** Commits the stack, without the runs that no longer matter, as the successor of {@code previous}. */
-    private void commit(Runs stack, Commit previous, Map<Long, Optional<byte[]>> records) throws IOException {
+    private void commit(Runs stack, Commit previous, Map<Long, Optional<RecordValue>> records) throws IOException {
         List<Run> hidden = stack.hidden();
         // The newest slice says how far the sweep is.
         int top = Sweep.top(stack);

@@ -7,7 +7,6 @@ import dev.meander.geo.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ChangesTest {
@@ -58,7 +57,7 @@ class ChangesTest {
             public void cullRows(Span span, byte[] prefix) {}
 
             @Override
-            public void setRecord(long id, byte @Nullable [] value) {}
+            public void setRecord(long id, RecordValue value) {}
         });
         return cells;
     }
