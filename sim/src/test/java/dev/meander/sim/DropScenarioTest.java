@@ -20,17 +20,24 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.World;
+import dev.meander.wire.Drop;
+import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DropScenarioTest {
+    private static final int BIKES = 40;
+
     /** The drop's deletes are not in the history, so this looks at the items itself. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -101,9 +108,131 @@ class DropScenarioTest {
         stage.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aDropThatItsRepeatHasPassedSparesWhatIsPutOnceThatHasSucceeded(long seed) {
+        Stage stage = withDistantHome(seed);
+        List<Drop> seen = new ArrayList<>();
+        loseSteps(stage, drop -> seen.add(drop) && seen.getFirst().equals(drop));
+        begin(stage.client, client -> client.dropLayer("bikes"));
+        stage.world.runFor(500 * MILLIS);
+        assertThat(seen).isNotEmpty();
+        stage.world.after(World.SECONDS, () -> loseSteps(stage, _ -> false));
+
+        call(stage, client -> client.dropLayer("bikes")).join();
+        stage.populate(BIKES);
+        stage.world.runFor(10 * World.SECONDS);
+
+        assertThat(call(stage, AsyncClient::layers).join()).containsEntry("bikes", (long) BIKES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aDropWhoseStartIsHeldUpInTheNetworkNeverBeginsOnceAnotherHas(long seed) {
+        Stage stage = withDistantHome(seed);
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(300)));
+        List<Runnable> heal = holdUpStart(stage, hasty);
+        CompletableFuture<Long> first = begin(hasty, client -> client.dropLayer("bikes"));
+        stage.cluster.await("the first drop to fail", 5, first::isCompletedExceptionally);
+
+        assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(BIKES);
+        stage.populate(BIKES);
+        heal.getFirst().run();
+        stage.world.runFor(5 * World.SECONDS);
+
+        assertThat(call(stage, AsyncClient::layers).join()).containsEntry("bikes", (long) BIKES);
+    }
+
+    @Test
+    void aCallerThatStillWaitsForAnOvertakenDropGetsADropOfItsOwn() {
+        Stage stage = withDistantHome(1);
+        SimClient patient = stage.cluster.addClient(options -> options);
+        List<Runnable> heal = holdUpStart(stage, patient);
+        CompletableFuture<Long> first = begin(patient, client -> client.dropLayer("bikes"));
+        stage.cluster.await("the first drop to be named", 5, () -> !heal.isEmpty());
+
+        assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(BIKES);
+        stage.populate(3);
+        heal.getFirst().run();
+        stage.cluster.await("the first drop", 10, first::isDone);
+
+        assertThat(first.join()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aDropReachesAHomeThatHasForgottenItsTimeAndCutsNoOtherTwice(long seed) {
+        Stage stage = withDistantHome(seed);
+        loseSteps(stage, _ -> true);
+        assertThat(call(stage, client -> client.dropLayer("bikes"))).isCompletedExceptionally();
+        Name spared = IntStream.range(0, BIKES)
+                .mapToObj(Stage::bike)
+                .filter(name -> stage.client.readNow(Question.get(name)).hits().isEmpty())
+                .findFirst()
+                .orElseThrow();
+        stage.put(spared, stage.town.place());
+        for (int i = 0; i < 400; i++) {
+            stage.put(new Name("lockers", "l" + i % BIKES), stage.town.place());
+            stage.world.runFor(100 * MILLIS);
+        }
+        // The server that runs the drop forgets it.
+        Machine runner = stage.leader(LayerNames.homeKey("bikes"));
+        runner.stop(true);
+        runner.start();
+
+        loseSteps(stage, _ -> false);
+        stage.world.runFor(15 * World.SECONDS);
+
+        assertThat(call(stage, AsyncClient::layers).join()).containsEntry("bikes", 1L);
+        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
+                .filteredOn(hit -> hit.item().layer().equals("bikes"))
+                .extracting(hit -> hit.item().id())
+                .containsExactly(spared.id());
+    }
+
+    /** Some bikes have their home on servers that have no part in running the layer's drops. */
+    private static Stage withDistantHome(long seed) {
+        Stage stage = new Stage(seed, 6, Map.of());
+        stage.populate(BIKES);
+        Key own = LayerNames.homeKey("bikes");
+        List<Key> keys = IntStream.range(0, BIKES)
+                .mapToObj(number -> bike(number).stored().homeKey())
+                .sorted()
+                .toList();
+        stage.split(keys.get(BIKES / 2));
+        Key distant = own.isBefore(keys.get(BIKES / 2)) ? keys.getLast() : keys.getFirst();
+        List<Machine> machines = stage.cluster.running();
+        stage.place(own, machines.subList(0, 3));
+        stage.place(distant, machines.subList(3, 6));
+        stage.world.runFor(2 * World.SECONDS);
+        return stage;
+    }
+
+    /** The network loses the steps of these drops. */
+    private static void loseSteps(Stage stage, Predicate<Drop> lost) {
+        stage.cluster.network.setCensor(message -> message.hasDropStep()
+                        && lost.test(message.getDropStep().getStep().getDrop())
+                ? Message.getDefaultInstance()
+                : message);
+    }
+
+    /** Once the client's drop has its name, all that it sends waits until the list's one element is run. */
+    private static List<Runnable> holdUpStart(Stage stage, SimClient client) {
+        List<Runnable> heal = new ArrayList<>();
+        stage.cluster.network.tap((_, to, message) -> {
+            if (to.equals(client.computer) && message.hasDropReply() && heal.isEmpty()) {
+                heal.add(stage.cluster.network.cut(List.of(client.computer), stage.cluster.computers()));
+            }
+        });
+        return heal;
+    }
+
+    private static <T> CompletableFuture<T> begin(SimClient by, Function<AsyncClient, CompletableFuture<T>> call) {
+        return CompletableFuture.completedFuture(by.client).thenComposeAsync(call, by.loop);
+    }
+
     private static <T> CompletableFuture<T> call(Stage stage, Function<AsyncClient, CompletableFuture<T>> call) {
-        CompletableFuture<T> result =
-                CompletableFuture.completedFuture(stage.client.client).thenComposeAsync(call, stage.client.loop);
+        CompletableFuture<T> result = begin(stage.client, call);
         stage.cluster.await("the call", 30, result::isDone);
         return result;
     }

@@ -1,10 +1,13 @@
 package dev.meander.server.drop;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
 import dev.meander.wire.DropStep;
@@ -15,17 +18,18 @@ import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Takes one drop through its three steps, each over all ranges of a kind before the next. */
+/** Takes one drop through its three steps, each over all ranges of a kind before the next. The layer's own home goes first. */
 final class DropRun {
     /** A watcher hears how far the drop is after this long, well before its call would time out. */
     private static final long REPORT_NANOS = 250_000_000;
 
+    private static final long POLL_NANOS = 20_000_000;
     private static final long MAX_REST_NANOS = 100_000_000;
     private static final long FIRST_PAUSE_NANOS = 1_000_000;
     private static final int MAX_PAUSE_DOUBLINGS = 8;
@@ -36,29 +40,33 @@ final class DropRun {
     private final Services services;
     private final OwnerCalls calls;
     private final Drop drop;
-    private final BooleanSupplier isCurrent;
+    private final LayerHome home;
     private final List<Consumer<Message.Builder>> watchers = new ArrayList<>();
 
-    /** By the first key of each part of the homes. */
-    private final SortedMap<Key, Long> cuts = new TreeMap<>();
+    /** What each part of the homes has said of its cut, by its first key. A version of 0 is no cut. */
+    private final NavigableMap<Key, DropStepReply> cuts = new TreeMap<>();
+
+    /** That of the layer's own home, as last seen. */
+    private Cut first = Cut.getDefaultInstance();
 
     private boolean started;
+    private boolean overtaken;
     private boolean done;
     private boolean ended;
     private long steps;
     private long deleted;
     private String obstacle = "";
 
-    DropRun(Services services, OwnerCalls calls, Drop drop, BooleanSupplier isCurrent) {
+    DropRun(Services services, OwnerCalls calls, Drop drop, LayerHome home) {
         this.services = services;
         this.calls = calls;
         this.drop = drop;
-        this.isCurrent = isCurrent;
+        this.home = home;
     }
 
     /** Once true it stays so. */
     boolean hasEnded() {
-        ended |= done || !isCurrent.getAsBoolean();
+        ended |= done || !home.isCurrent();
         return ended;
     }
 
@@ -70,61 +78,155 @@ final class DropRun {
         }
         if (!started) {
             started = true;
-            cut();
+            cutFirst(List.of(Span.HOMES));
         }
     }
 
-    private void cut() {
-        new Round(
-                        DropStep.Kind.CUT,
-                        Span.HOMES,
-                        (from, home) -> cuts.put(from, home.getCut().getVersion()),
-                        this::erase)
+    private void cutFirst(List<Span> others) {
+        if (home.isOvertaken(drop)) {
+            overtaken = true;
+            report();
+            cut(others);
+        } else {
+            atHome(DropStep.Kind.CUT, () -> cut(others), () -> cutFirst(others));
+        }
+    }
+
+    /** Homes are asked even when none may cut, for the sake of cuts that a recovery or an older release has left. */
+    private void cut(List<Span> homes) {
+        boolean renews = isCutting() && first.getFirst();
+        NavigableMap<Key, DropStepReply> before = new TreeMap<>(cuts);
+        Function<Key, DropStep> step = from -> step(DropStep.Kind.CUT)
+                .setSince(
+                        renews && !before.isEmpty()
+                                ? before.floorEntry(from).getValue().getMark()
+                                : 0)
+                .build();
+        new Round(DropStep.Kind.CUT, step, homes, cuts::put, () -> {
+                    List<Span> missed = homes(false);
+                    if (renews && !missed.isEmpty()) {
+                        after(POLL_NANOS, () -> cutFirst(missed));
+                    } else {
+                        erase();
+                    }
+                })
                 .advance();
     }
 
+    /** Only until the layer's own home clears the drop may other homes make a cut. */
+    private boolean isCutting() {
+        return first.getVersion() != 0 && first.getCleared() == 0;
+    }
+
     private void erase() {
-        // A floor that is ahead of the clock would pull the clock forward.
-        long highest = cuts.values().stream().mapToLong(Long::longValue).max().orElseThrow();
-        long earlyMicros = highest - services.clock().now();
-        if (earlyMicros > 0) {
-            services.loop().schedule(1000 * earlyMicros, this::erase);
+        long highest = cuts.values().stream()
+                .mapToLong(part -> part.getCut().getVersion())
+                .max()
+                .orElseThrow();
+        if (highest == 0) {
+            finish();
+        } else if (highest > services.clock().now()) {
+            // A floor that is ahead of the clock would pull the clock forward.
+            after(Math.min(POLL_NANOS, 1000 * (highest - services.clock().now())), this::erase);
         } else {
-            new Round(DropStep.Kind.ERASE, Span.GROUND, (_, _) -> {}, this::clear).advance();
+            DropStep.Builder builder = step(DropStep.Kind.ERASE);
+            cuts.forEach((from, part) -> builder.addCuts(DropStep.HomeCut.newBuilder()
+                    .setFrom(from.cell())
+                    .setVersion(part.getCut().getVersion())));
+            DropStep step = builder.build();
+            new Round(DropStep.Kind.ERASE, _ -> step, List.of(Span.GROUND), (_, _) -> {}, this::clearFirst).advance();
+        }
+    }
+
+    private void clearFirst() {
+        if (isCutting()) {
+            atHome(DropStep.Kind.CLEAR, this::clear, this::clearFirst);
+        } else {
+            clear();
         }
     }
 
     private void clear() {
         BiConsumer<Key, DropStepReply> count =
-                (_, home) -> deleted += home.getCut().getDeleted();
-        new Round(DropStep.Kind.CLEAR, Span.HOMES, count, () -> {
-                    done = true;
-                    report();
-                })
+                (_, part) -> deleted += part.getCut().getDeleted();
+        new Round(DropStep.Kind.CLEAR, _ -> step(DropStep.Kind.CLEAR).build(), homes(true), count, this::finish)
                 .advance();
+    }
+
+    /** The caller may fill the layer again once it hears of the end, so no earlier drop may have a cut left to make. */
+    private void finish() {
+        if (home.isCutting(first.getVersion())) {
+            obstacle = "an earlier drop of the layer has yet to end";
+            after(POLL_NANOS, this::finish);
+        } else {
+            done = true;
+            report();
+        }
+    }
+
+    /** The parts of the homes that have a cut, or those that have none. */
+    private List<Span> homes(boolean withCut) {
+        return cuts.entrySet().stream()
+                .filter(part -> part.getValue().hasCut() == withCut)
+                .map(part ->
+                        new Span(part.getKey(), requireNonNullElse(cuts.higherKey(part.getKey()), Span.HOMES.end())))
+                .toList();
+    }
+
+    private DropStep.Builder step(DropStep.Kind kind) {
+        return DropStep.newBuilder().setKind(kind).setDrop(drop);
+    }
+
+    private void atHome(DropStep.Kind kind, Runnable then, Runnable again) {
+        home.log(
+                kind,
+                drop,
+                taken -> {
+                    first = taken.getCut();
+                    obstacle = "";
+                    after(0, then);
+                },
+                failure -> {
+                    obstacle = failure.getMessage();
+                    after(POLL_NANOS, again);
+                });
+    }
+
+    private void after(long nanos, Runnable next) {
+        services.loop().schedule(nanos, () -> {
+            if (!hasEnded()) {
+                next.run();
+            }
+        });
     }
 
     private void report() {
         List<Consumer<Message.Builder>> waiting = List.copyOf(watchers);
         watchers.clear();
-        for (Consumer<Message.Builder> watcher : waiting) {
-            watcher.accept(
-                    done && cuts.containsValue(0L)
-                            ? Wire.failed(
-                                    Failure.Code.CONFLICT, "it took longer to reach a home than notes.retention-ms")
-                            : Message.newBuilder()
-                                    .setDropReply(DropReply.newBuilder()
-                                            .setDrop(drop)
-                                            .setDone(done)
-                                            .setSteps(steps)
-                                            .setObstacle(obstacle)
-                                            .setDeleted(deleted)));
-        }
+        waiting.forEach(watcher -> watcher.accept(progress()));
     }
 
-    /** One step, for all keys of a span. Only the spans in the replies count, so the map may be wrong in any way. */
+    private Message.Builder progress() {
+        if (overtaken) {
+            // Only a caller that still waits goes on under the new name.
+            return Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(home.name()));
+        }
+        if (done && !homes(false).isEmpty()) {
+            return Wire.failed(Failure.Code.CONFLICT, "it took longer to reach a home than notes.retention-ms");
+        }
+        return Message.newBuilder()
+                .setDropReply(DropReply.newBuilder()
+                        .setDrop(drop)
+                        .setDone(done)
+                        .setSteps(steps)
+                        .setObstacle(obstacle)
+                        .setDeleted(deleted));
+    }
+
+    /** One step, for all keys of some spans. Only the spans in the replies count, so the map may be wrong in any way. */
     private final class Round {
-        final DropStep step;
+        final Function<Key, DropStep> stepFrom;
+        final DropStep.Kind kind;
         final BiConsumer<Key, DropStepReply> taken;
         final Runnable then;
         final ArrayDeque<Part> waiting = new ArrayDeque<>();
@@ -134,21 +236,26 @@ final class DropRun {
 
         int calling;
 
-        Round(DropStep.Kind kind, Span keys, BiConsumer<Key, DropStepReply> taken, Runnable then) {
-            DropStep.Builder builder = DropStep.newBuilder().setKind(kind).setDrop(drop);
-            if (kind == DropStep.Kind.ERASE) {
-                cuts.forEach((from, version) -> builder.addCuts(
-                        DropStep.HomeCut.newBuilder().setFrom(from.cell()).setVersion(version)));
-            }
-            this.step = builder.build();
+        Round(
+                DropStep.Kind kind,
+                Function<Key, DropStep> stepFrom,
+                List<Span> spans,
+                BiConsumer<Key, DropStepReply> taken,
+                Runnable then) {
+            this.stepFrom = stepFrom;
+            this.kind = kind;
             this.taken = taken;
             this.then = then;
-            Key from = keys.start();
-            for (ClusterMap.Route route : services.map().routes(keys)) {
-                add(new Span(from, route.span().start()));
-                from = route.span().start();
+            for (Span keys : spans) {
+                Key from = keys.start();
+                for (ClusterMap.Route route : services.map().routes(keys)) {
+                    if (from.isBefore(route.span().start())) {
+                        add(new Span(from, route.span().start()));
+                        from = route.span().start();
+                    }
+                }
+                add(new Span(from, keys.end()));
             }
-            add(new Span(from, keys.end()));
         }
 
         void add(Span span) {
@@ -160,14 +267,15 @@ final class DropRun {
 
         /** About one range for each server at a time. Clearing holds up the loops of a home's three servers, so it has a third of that. */
         void advance() {
-            int most = Math.ceilDiv(services.map().serverCount(), step.getKind() == DropStep.Kind.CLEAR ? 3 : 1);
+            int most = Math.ceilDiv(services.map().serverCount(), kind == DropStep.Kind.CLEAR ? 3 : 1);
             while (!hasEnded() && calling < most && !waiting.isEmpty()) {
                 Part part = waiting.remove();
                 calling++;
                 long began = services.loop().nanos();
                 DropStepRequest.Builder request = DropStepRequest.newBuilder()
                         .setKey(Wire.of(part.span.start()))
-                        .setStep(step)
+                        .setStep(stepFrom.apply(part.span.start()))
+                        .setOnlyAsk(kind == DropStep.Kind.CUT && !isCutting())
                         .setSender(services.node());
                 calls.call(
                         part.span.start(),
@@ -200,10 +308,9 @@ final class DropRun {
                 });
             }
             // Clearing a full home takes tens of milliseconds. The writes that have waited for it get as long again.
-            long restNanos =
-                    step.getKind() == DropStep.Kind.CLEAR && result.getCut().getDeleted() > 0
-                            ? Math.min(tookNanos, MAX_REST_NANOS)
-                            : 0;
+            long restNanos = kind == DropStep.Kind.CLEAR && result.getCut().getDeleted() > 0
+                    ? Math.min(tookNanos, MAX_REST_NANOS)
+                    : 0;
             services.loop().schedule(restNanos, () -> {
                 calling--;
                 advance();

@@ -59,26 +59,20 @@ public final class DropService {
         Leadership leader = home == null ? null : home.leadership().orElse(null);
         if (home == null || leader == null || !home.replicated()) {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
-        } else if (drop.getStamp() == 0) {
-            name(drop.getLayer(), reply);
-        } else if (!services.clock().admitsStamp(drop.getStamp())) {
+            return;
+        }
+        LayerHome own = new LayerHome(services, home, leader, drop.getLayer());
+        if (drop.getStamp() == 0) {
+            reply.accept(
+                    Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(own.name())));
+        } else if (!own.admits(drop)) {
             reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the drop's stamp is ahead of the server's clock"));
         } else {
-            join(drop, home, leader, reply);
+            join(drop, own, reply);
         }
     }
 
-    private void name(String layer, Consumer<Message.Builder> reply) {
-        Drop named = Drop.newBuilder()
-                .setLayer(layer)
-                .setId(services.loop().random().nextLong())
-                .setStamp(services.clock().now())
-                .build();
-        reply.accept(Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(named)));
-    }
-
-    @SuppressWarnings("ReferenceEquality") // the very same term
-    private void join(Drop drop, Replica home, Leadership leader, Consumer<Message.Builder> reply) {
+    private void join(Drop drop, LayerHome home, Consumer<Message.Builder> reply) {
         runs.values().removeIf(DropRun::hasEnded);
         DropRun run = runs.get(drop);
         if (run == null && runs.size() >= MAX_RUNS) {
@@ -86,8 +80,7 @@ public final class DropService {
             return;
         }
         if (run == null) {
-            // A recovery holds all homes, and may undo their cuts. No run may outlive that.
-            run = new DropRun(services, calls, drop, () -> home.leadership().orElse(null) == leader && !home.isHeld());
+            run = new DropRun(services, calls, drop, home);
             runs.put(drop, run);
         }
         run.watch(reply);

@@ -23,8 +23,8 @@ import java.util.function.LongConsumer;
 record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
     void handle(DropStepRequest request, Consumer<Message.Builder> reply) {
         Key key = Wire.key(request.getKey());
-        DropStep step = request.getStep();
-        if (RangeKind.of(key) != (step.getKind() == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
+        if (RangeKind.of(key)
+                != (request.getStep().getKind() == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a step for a range of this kind"));
             return;
         }
@@ -35,7 +35,7 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
         } else if (leader == null) {
             pass(request, replica, reply);
         } else {
-            log(step, replica, leader, reply);
+            log(request, replica, leader, reply);
         }
     }
 
@@ -55,7 +55,8 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
                         answer -> reply.accept(answer.toBuilder()));
     }
 
-    private void log(DropStep step, Replica replica, Leadership leader, Consumer<Message.Builder> reply) {
+    private void log(DropStepRequest request, Replica replica, Leadership leader, Consumer<Message.Builder> reply) {
+        DropStep step = request.getStep();
         Consumer<DropStepReply> answer = taken -> {
             if (taken.getPending()) {
                 logDone.accept(replica.id());
@@ -70,7 +71,7 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
         // A cut that waits for the ground is asked about again and again, which needs no entry.
         DropStepReply known =
                 step.getKind() == DropStep.Kind.CUT ? ((HomeState) replica.state()).report(step.getDrop()) : null;
-        if (known != null && known.hasCut()) {
+        if (known != null && (known.hasCut() || request.getOnlyAsk())) {
             answer.accept(known);
             return;
         }

@@ -16,5 +16,18 @@
  * <p>Every step may come late or twice. A home knows a repeated cut by the drop's id, and refuses one that is older
  * than it remembers, as it does a write. So a {@link dev.meander.server.drop.DropRun} saves nothing, and its successor
  * starts from the beginning. A home whose cut stays uncleared asks for one, so a drop ends even if its client has gone.
+ *
+ * <p>The home that owns the layer's key runs the drop, and cuts and clears <em>first</em>, before any other. Two things
+ * follow.
+ *
+ * <ul>
+ *   <li><b>No earlier drop outlives a later one.</b> A drop is reported as done only when the first home has cleared
+ *       every drop that was named before its own cut there, and so all their cuts are made. One that was named, but
+ *       has no cut there yet, never gets one: its caller, if there still is one, is given a new name.
+ *   <li><b>A drop reaches every home, however late.</b> While the first home has not cleared, no home has, so none has
+ *       forgotten its cut. A home that finds the drop too old gives its highest version. If the first home has still
+ *       not cleared after that, the cut is asked for again <em>since</em> that version. Any cut of the drop is cleared
+ *       under a higher one, so the home can once more tell a repeat.
+ * </ul>
  */
 package dev.meander.server.drop;

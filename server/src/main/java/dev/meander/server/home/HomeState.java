@@ -169,9 +169,25 @@ public final class HomeState implements RangeState {
         return cuts.unfinished();
     }
 
+    /** The highest version that a drop of the layer has deleted, as far as this home remembers, or 0. */
+    public long lastCut(String layer) {
+        return cuts.upTo(layer);
+    }
+
+    /** Whether the drop is surely new to this home. */
+    public boolean wouldCut(Drop drop) {
+        return wouldCut(drop, 0);
+    }
+
+    /** A cut is cleared under a version above its stamp and above {@code since}, so one that is forgotten fails this test. */
+    private boolean wouldCut(Drop drop, long since) {
+        return cuts.of(drop) == null && Math.max(drop.getStamp(), since) >= forgotten;
+    }
+
     /** How far this home is with the drop. Needs no rows. */
     public DropStepReply report(Drop drop) {
-        DropStepReply.Builder reply = DropStepReply.newBuilder().setSpan(Wire.of(span));
+        DropStepReply.Builder reply =
+                DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
         Cut cut = cuts.of(drop);
         if (cut != null) {
             reply.setCut(cut)
@@ -283,10 +299,13 @@ public final class HomeState implements RangeState {
     private void take(DropStep step, Changes changes) {
         Drop drop = step.getDrop();
         Cut cut = cuts.of(drop);
-        if (step.getKind() == DropStep.Kind.CUT && cut == null && drop.getStamp() >= forgotten) {
-            // Its version is above its stamp, so a repeat that comes once the cut is forgotten fails the test above.
+        if (step.getKind() == DropStep.Kind.CUT && wouldCut(drop, step.getSince())) {
             long version = nextVersion(Math.max(step.getClock(), drop.getStamp() + 1));
-            cuts.put(Cut.newBuilder().setDrop(drop).setVersion(version).build());
+            cuts.put(Cut.newBuilder()
+                    .setDrop(drop)
+                    .setVersion(version)
+                    .setFirst(step.getFirst())
+                    .build());
         } else if (step.getKind() == DropStep.Kind.CLEAR && cut != null && cut.getCleared() == 0) {
             LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
             table().clear(clearing, changes);
@@ -456,6 +475,7 @@ public final class HomeState implements RangeState {
                             row.liveReceipts(forgotten, sweep)),
                     changes);
         }
+        cuts.distrust();
         rows.changedBefore(nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
     }

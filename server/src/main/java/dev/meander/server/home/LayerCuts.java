@@ -54,12 +54,11 @@ public final class LayerCuts {
 
     /** The highest version that a drop has deleted in the item's layer, or 0. */
     public long upTo(ItemName name) {
-        return byLayer.isEmpty()
-                ? 0
-                : byLayer.get(name.layer()).stream()
-                        .mapToLong(Cut::getVersion)
-                        .max()
-                        .orElse(0);
+        return byLayer.isEmpty() ? 0 : upTo(name.layer());
+    }
+
+    long upTo(String layer) {
+        return byLayer.get(layer).stream().mapToLong(Cut::getVersion).max().orElse(0);
     }
 
     /** Whether a write of this stamp may have had a receipt that a drop has cleared. */
@@ -71,6 +70,13 @@ public final class LayerCuts {
 
     Stream<Drop> unfinished() {
         return byLayer.values().stream().filter(cut -> cut.getCleared() == 0).map(Cut::getDrop);
+    }
+
+    /** After a recovery a cut may stand uncleared here, though other homes have long cleared and forgotten theirs. */
+    void distrust() {
+        all().stream()
+                .filter(Cut::getFirst)
+                .forEach(cut -> put(cut.toBuilder().clearFirst().build()));
     }
 
     /** The home has forgotten its receipts up to this version. */

@@ -14,6 +14,7 @@ import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
+import dev.meander.wire.HomeMend;
 import dev.meander.wire.Patch;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
@@ -71,12 +72,39 @@ class HomeDropTest {
 
         step(DropStep.Kind.CUT);
         step(DropStep.Kind.CLEAR);
-        home.apply(Command.newBuilder().setForget(home.unforgottenMark()).build(), new Changes());
+        forgetAll();
         assertThat(home.meta().getCutsList()).isEmpty();
         assertThat(step(DropStep.Kind.CUT).hasCut()).isFalse();
         step(DropStep.Kind.CLEAR);
 
         assertThat(home.items()).isEqualTo(1);
+    }
+
+    @Test
+    void aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce() {
+        finish(log(write(1, 11 * SECOND), 5));
+        forgetAll();
+        DropStepReply refusal = step(DropStep.Kind.CUT);
+        assertThat(refusal.hasCut()).isFalse();
+        DropStep.Builder renewed = DropStep.newBuilder().setSince(refusal.getMark());
+
+        assertThat(step(renewed).hasCut()).isTrue();
+        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isEqualTo(1);
+        forgetAll();
+
+        assertThat(step(renewed).hasCut()).isFalse();
+    }
+
+    @Test
+    void afterARecoveryAnUnclearedCutNoLongerVouchesForTheOtherHomes() {
+        assertThat(step(DropStep.newBuilder().setFirst(true)).getCut().getFirst())
+                .isTrue();
+
+        HomeBatch.Builder mend = HomeBatch.newBuilder().setMend(HomeMend.getDefaultInstance());
+        home.apply(Command.newBuilder().setHome(mend).build(), new Changes());
+
+        assertThat(step(DropStep.newBuilder().setFirst(true)).getCut().getFirst())
+                .isFalse();
     }
 
     @Test
@@ -116,8 +144,16 @@ class HomeDropTest {
         return ((Decision[]) home.apply(Command.newBuilder().setHome(batch).build(), new Changes()))[0];
     }
 
+    private void forgetAll() {
+        home.apply(Command.newBuilder().setForget(home.unforgottenMark()).build(), new Changes());
+    }
+
     private DropStepReply step(DropStep.Kind kind) {
-        DropStep.Builder step = DropStep.newBuilder().setKind(kind).setDrop(DROP);
+        return step(DropStep.newBuilder().setKind(kind));
+    }
+
+    private DropStepReply step(DropStep.Builder step) {
+        step.setDrop(DROP);
         return (DropStepReply) home.apply(Command.newBuilder().setDrop(step).build(), new Changes());
     }
 }

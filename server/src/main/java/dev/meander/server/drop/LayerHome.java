@@ -1,0 +1,78 @@
+package dev.meander.server.drop;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.protocol.LayerNames;
+import dev.meander.server.base.Services;
+import dev.meander.server.home.HomeState;
+import dev.meander.server.range.Leadership;
+import dev.meander.server.range.Replica;
+import dev.meander.wire.Command;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.Failure;
+import java.util.function.Consumer;
+
+/** The home that owns a layer's key, for one term of this server's lead. Its log puts the layer's drops in order. */
+record LayerHome(Services services, Replica replica, Leadership leader, String layer) {
+    /** The cluster version that has {@code DropStep.first} and {@code DropStep.since}. */
+    private static final int RENEWS_CUTS = 2;
+
+    /** A recovery holds all homes, and may undo their cuts. No run may outlive that. */
+    @SuppressWarnings("ReferenceEquality") // the very same term
+    boolean isCurrent() {
+        return replica.leadership().orElse(null) == leader
+                && !replica.isHeld()
+                && replica.span().contains(LayerNames.homeKey(layer));
+    }
+
+    /** A new drop, which none has overtaken yet. */
+    Drop name() {
+        return Drop.newBuilder()
+                .setLayer(layer)
+                .setId(services.loop().random().nextLong())
+                .setStamp(Math.max(services.clock().now(), state().lastCut(layer) + 1))
+                .build();
+    }
+
+    /** No client may take the versions ahead of the clock. */
+    boolean admits(Drop drop) {
+        return services.clock().admitsStamp(drop.getStamp()) || drop.getStamp() <= state().lastCut(layer) + 1;
+    }
+
+    /** Whether the drop has not begun, and another has since it was named. That one may have ended, so this must never begin. */
+    boolean isOvertaken(Drop drop) {
+        return state().wouldCut(drop) && state().lastCut(layer) >= drop.getStamp();
+    }
+
+    /** Whether some drop of the layer that was named by this version may yet make a cut. */
+    boolean isCutting(long namedBy) {
+        return state().unfinishedDrops().anyMatch(drop -> drop.getLayer().equals(layer) && drop.getStamp() <= namedBy);
+    }
+
+    /** Logs the step here. Even a repeat is logged, so the reply is of a moment after this call. */
+    void log(DropStep.Kind kind, Drop drop, Consumer<DropStepReply> taken, Consumer<Failure> failed) {
+        Failure obstacle = leader.obstacle();
+        if (obstacle != null) {
+            failed.accept(obstacle);
+            return;
+        }
+        DropStep.Builder step = DropStep.newBuilder()
+                .setKind(kind)
+                .setDrop(drop)
+                .setClock(services.clock().now())
+                .setFirst(kind == DropStep.Kind.CUT && services.version().current() >= RENEWS_CUTS);
+        Runnable lost = () -> failed.accept(replica.notLeader());
+        if (!leader.propose(
+                Command.newBuilder().setDrop(step).build(),
+                result -> taken.accept((DropStepReply) requireNonNull(result)),
+                lost)) {
+            lost.run();
+        }
+    }
+
+    private HomeState state() {
+        return (HomeState) replica.state();
+    }
+}
