@@ -10,6 +10,7 @@ import dev.meander.transfer.backup.Tally;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -75,6 +76,12 @@ final class BackupCommands {
 
     @Command(name = "backup", description = "Back up a live cluster into a new folder. Run it again to resume.")
     static final class Save extends OnFolder {
+        @Option(
+                names = "--name",
+                paramLabel = "TEXT",
+                description = "The same for all shares of one backup, and for no other, such as the date.")
+        private @Nullable String name;
+
         /** More threads are faster, but slow down queries: see journal/backup.md. */
         Save() {
             super(2);
@@ -85,7 +92,7 @@ final class BackupCommands {
             Progress progress = progress();
             Backup.Result held;
             try (progress) {
-                held = new Backup(dir, own, this::connect, tally, terminal()::say).run(threads);
+                held = new Backup(dir, own, name, this::connect, tally, terminal()::say).run(threads);
             }
             report(
                     "Backed up " + progress.summary(tally.items()) + ". "
@@ -107,6 +114,11 @@ final class BackupCommands {
         @Option(names = "--dry-run", description = "Only check the backup. Needs no cluster.")
         private boolean dryRun;
 
+        @Option(
+                names = "--mixed-shares",
+                description = "Accept shares that seem to be of different backups of one cluster.")
+        private boolean mixedShares;
+
         Load() {
             super(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8));
         }
@@ -119,7 +131,7 @@ final class BackupCommands {
                     client.async().ready().join();
                 }
             }
-            Contents backup = Contents.check(dir, threads);
+            Contents backup = Contents.check(dir, threads, mixedShares);
             String whole = "The backup is whole: " + size(backup.items(), backup.bytes(), backup.parts())
                     + ", taken from " + backup.started() + " to " + backup.finished() + ".";
             if (dryRun) {

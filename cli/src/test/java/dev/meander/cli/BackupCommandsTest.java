@@ -3,17 +3,27 @@ package dev.meander.cli;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.client.ClientOptions;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.launch.LocalCluster;
+import dev.meander.transfer.backup.Backup;
+import dev.meander.transfer.backup.Contents;
+import dev.meander.transfer.backup.Restore;
+import dev.meander.transfer.backup.Share;
+import dev.meander.transfer.backup.Tally;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -58,6 +69,7 @@ class BackupCommandsTest {
     Path dir;
 
     private final List<Process> started = new ArrayList<>();
+    private Map<String, Item> before = Map.of();
 
     @BeforeAll
     static void start() {
@@ -174,6 +186,141 @@ class BackupCommandsTest {
         assertThat(on(target.dir(), "restore", good, "--share=1/2").ok().out()).contains("left to other shares: 8");
         to.dropLayer("still");
         on(target.dir(), "restore", good, "--share=2/2").exits(Exit.CONFLICT, "deleted meanwhile");
+    }
+
+    @Test
+    void itemsThatExpireDoNotCoverForDeletedOnesThatNeverDo() {
+        assertThat(to.batch(anywhere("lockers", 200, new Random(1)))).allMatch(Outcome::saved);
+        assertThat(to.batch(anywhere("checkins", 400, new Random(2)).stream()
+                        .map(put -> put.ttl(Duration.ofHours(1)))
+                        .toList()))
+                .allMatch(Outcome::saved);
+        on(target.dir(), "backup", dir).ok();
+        emptyTheTarget();
+
+        on(target.dir(), "restore", dir, "--share=1/2").ok();
+        to.dropLayer("lockers");
+        on(target.dir(), "restore", dir).exits(Exit.CONFLICT, "deleted meanwhile");
+    }
+
+    @Test
+    void anUnfinishedRestoreKeepsOtherWritesOutUntilItIsGivenUp() {
+        on(target.dir(), "restore", good, "--share=1/16").ok();
+        List<Write> puts = anywhere("still", 50, new Random(2));
+
+        assertThat(to.batch(puts))
+                .allSatisfy(outcome ->
+                        assertThat(outcome.error()).hasMessageContaining("until `meander restore` is complete"));
+        to.dropLayer(LEDGER);
+        assertThat(to.batch(puts)).allMatch(Outcome::saved);
+    }
+
+    /** The restore's thread for loading asks for its client only once the restore has begun, and stalls there. */
+    @Test
+    void aRestoreThatStallsUntilAnotherHasCompletedWritesNothingMore() throws IOException {
+        AtomicInteger connections = new AtomicInteger();
+        Supplier<MeanderClient> stalling = () -> {
+            if (connections.incrementAndGet() == 2) {
+                on(target.dir(), "restore", good).ok();
+                to.dropLayer("movers");
+                assertThat(to.batch(anywhere("still", 500, new Random(2)))).allMatch(Outcome::saved);
+                before = items(to);
+            }
+            return target.connect();
+        };
+        Restore stalled = new Restore(Contents.check(good, 1), Share.WHOLE, stalling, new Tally(), _ -> {});
+
+        assertThatThrownBy(() -> stalled.run(1)).isInstanceOf(MeanderException.class);
+
+        assertThat(items(to).equals(before))
+                .as("the items are as clients left them")
+                .isTrue();
+    }
+
+    @Test
+    void aRestoreThatClaimsTheClusterTooLateTakesItsClaimBack() {
+        on(target.dir(), "restore", good, "--share=1/16").ok();
+        Object backup = to.get(LEDGER, "progress").orElseThrow().fields().get("backup");
+        to.dropLayer(LEDGER);
+        to.write(Write.put(LEDGER, "progress", -90, 0, new byte[0]).fields(Map.of("backup", backup, "claim", true)));
+
+        on(target.dir(), "restore", good).exits(Exit.CONFLICT, "needs an empty one");
+
+        assertThat(to.layers()).doesNotContainKey(LEDGER);
+    }
+
+    @Test
+    void aRestoreThatTheLastReleaseBeganIsResumedAndSparesWhatWasPutMeanwhile() {
+        on(target.dir(), "restore", good, "--share=1/2").ok();
+        Item ledger = to.get(LEDGER, "progress").orElseThrow();
+        to.dropLayer(LEDGER);
+        to.write(Write.put(LEDGER, "progress", -90, 0, ledger.value())
+                .fields(Map.of("backup", ledger.fields().get("backup"))));
+        IntStream.range(0, 20).forEach(id -> to.put("still", "id" + id, 1, 2, "new".getBytes(UTF_8)));
+
+        on(target.dir(), "restore", good).exits(Exit.OK, "Resuming");
+
+        assertThat(to.layers()).isEqualTo(from.layers());
+        assertThat(IntStream.range(0, 20))
+                .allMatch(id -> to.get("still", "id" + id).orElseThrow().text().equals("new"));
+    }
+
+    @Test
+    void aShareBeyondTheLastPartHasNothingToDoEvenOnceTheRestoreIsComplete() {
+        to.put("mine", "one", 1, 2, new byte[0]);
+        on(target.dir(), "restore", good, "--share=17/32").exits(Exit.OK, "this share has none");
+    }
+
+    @Test
+    void sharesOfTwoBackupsAreRefusedUnlessTheyAreWanted(@TempDir Path monday, @TempDir Path tuesday)
+            throws IOException {
+        for (Path day : List.of(monday, tuesday)) {
+            on(target.dir(), "backup", day, "--share=1/2").ok();
+            on(target.dir(), "backup", day, "--share=2/2").ok();
+        }
+        PathUtils.copyDirectory(tuesday, dir);
+        meander("restore", dir, "--dry-run").ok();
+        for (Path file : files(monday)) {
+            if (file.getFileName().toString().startsWith("1-of-2.")) {
+                Files.copy(file, dir.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+
+        assertRefused("different backups");
+        meander("restore", dir, "--dry-run", "--mixed-shares").ok();
+    }
+
+    @Test
+    void aBackupWaitsOutAnOutageThatIsUnderWayWhenItStarts() throws IOException {
+        AtomicInteger connections = new AtomicInteger();
+        List<CompletableFuture<Void>> restart = new ArrayList<>();
+        Supplier<MeanderClient> inOutage = () -> {
+            if (connections.incrementAndGet() > 1) {
+                return target.connect();
+            }
+            MeanderClient client =
+                    MeanderClient.connect(ClientOptions.of(target.addresses()).withTimeout(Duration.ofSeconds(1)));
+            client.async().ready().join();
+            target.killNode("n1");
+            restart.add(CompletableFuture.runAsync(target::start, CompletableFuture.delayedExecutor(2, SECONDS)));
+            return client;
+        };
+        try {
+            assertThat(new Backup(dir, Share.WHOLE, null, inOutage, new Tally(), _ -> {})
+                            .run(1)
+                            .parts())
+                    .isEqualTo(16);
+        } finally {
+            restart.forEach(CompletableFuture::join);
+        }
+    }
+
+    @Test
+    void aShareJoinsOnlyThoseOfItsOwnName() {
+        on(target.dir(), "backup", dir, "--share=1/2", "--name=monday").ok();
+        on(target.dir(), "backup", dir, "--share=2/2", "--name=tuesday").exits(Exit.INVALID, "named monday");
+        on(target.dir(), "backup", dir, "--share=2/2", "--name=monday").ok();
+        meander("restore", dir, "--dry-run").ok();
     }
 
     @Test

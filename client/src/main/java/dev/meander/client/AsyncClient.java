@@ -15,6 +15,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
+import dev.meander.client.internal.read.LastingCount;
 import dev.meander.client.internal.read.LayerCount;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.client.internal.read.Searches;
@@ -184,8 +185,13 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> new LayerCount(scope, null, done).start());
     }
 
+    /** How many items of all layers have no time to live. Servers before 0.4.0 count none. */
+    public CompletableFuture<Long> countLasting() {
+        return call((scope, done) -> new LastingCount(scope, done::accept).start());
+    }
+
     /**
-     * Deletes every item of a layer, and gives how many there were. An item that is put meanwhile may stay. It has no time limit while it gets on. After {@code OUTCOME_UNKNOWN} the servers go on with it; call it again to know when the layer is gone.
+     * Deletes every item of a layer, and gives how many there were. An item that is put meanwhile may stay. It has no time limit while it gets on. After {@code OUTCOME_UNKNOWN} the servers go on with it; call it until it succeeds before you fill the layer again.
      */
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {

@@ -144,6 +144,10 @@ public final class MeanderClient implements AutoCloseable {
         return await(async::layers);
     }
 
+    public long countLasting() {
+        return await(async::countLasting);
+    }
+
     public long dropLayer(String layer) {
         return await(() -> async.dropLayer(layer));
     }

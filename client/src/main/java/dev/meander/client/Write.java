@@ -145,6 +145,15 @@ public final class Write {
                 spec.name, spec.delete, spec.lat, spec.lon, spec.value, Condition.VERSION, version, spec.extras));
     }
 
+    /**
+     * For {@code meander restore} only, at cluster version 2 or later: the write is part of the restore of this number, and makes its home refuse all others until that has ended.
+     * It leaves an item that exists alone, and fails with {@code CONFLICT} once the restore has ended.
+     */
+    public Write restoring(long number) {
+        return new Write(new WriteSpec(
+                spec.name, spec.delete, spec.lat, spec.lon, spec.value, Condition.RESTORE, number, spec.extras));
+    }
+
     /** Fails with {@code CONFLICT} unless the item exists and meets this too; see {@link Search#where(String)}. */
     public Write where(String condition) {
         return where(Checks.valid(() -> spec.extras.where().and(condition)));

@@ -6,6 +6,9 @@ import dev.meander.geo.Key;
 
 /** What stands for a whole layer among the names of items. */
 public final class LayerNames {
+    /** Holds the progress of an unfinished restore. Dropping it ends the restore. */
+    public static final String RESTORE = "meander-restore";
+
     private LayerNames() {}
 
     /** The bytes that the {@link ItemName}s of this layer start with, and no others. */

@@ -21,6 +21,13 @@ public final class Retry {
         this.patience = Loader.patienceFor(servers);
     }
 
+    public void run(Runnable step) throws IOException {
+        call(() -> {
+            step.run();
+            return true;
+        });
+    }
+
     /** The patience counts from the first failure, since a step may be long. */
     public <T> T call(Step<T> step) throws IOException {
         long firstFailureNanos = 0;

@@ -7,6 +7,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.home.RestoreFence;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
@@ -174,13 +175,15 @@ final class DropRun {
     }
 
     private DropStep.Builder step(DropStep.Kind kind) {
-        return DropStep.newBuilder().setKind(kind).setDrop(drop);
+        return DropStep.newBuilder()
+                .setKind(kind)
+                .setDrop(drop)
+                .setEndsRestore(RestoreFence.isEndedByDrop(drop.getLayer(), services));
     }
 
     private void atHome(DropStep.Kind kind, Runnable then, Runnable again) {
         home.log(
-                kind,
-                drop,
+                step(kind),
                 taken -> {
                     first = taken.getCut();
                     obstacle = "";

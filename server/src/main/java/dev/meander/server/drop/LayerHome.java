@@ -52,17 +52,15 @@ record LayerHome(Services services, Replica replica, Leadership leader, String l
     }
 
     /** Logs the step here. Even a repeat is logged, so the reply is of a moment after this call. */
-    void log(DropStep.Kind kind, Drop drop, Consumer<DropStepReply> taken, Consumer<Failure> failed) {
+    void log(DropStep.Builder step, Consumer<DropStepReply> taken, Consumer<Failure> failed) {
         Failure obstacle = leader.obstacle();
         if (obstacle != null) {
             failed.accept(obstacle);
             return;
         }
-        DropStep.Builder step = DropStep.newBuilder()
-                .setKind(kind)
-                .setDrop(drop)
-                .setClock(services.clock().now())
-                .setFirst(kind == DropStep.Kind.CUT && services.version().current() >= RENEWS_CUTS);
+        step.setClock(services.clock().now())
+                .setFirst(step.getKind() == DropStep.Kind.CUT
+                        && services.version().current() >= RENEWS_CUTS);
         Runnable lost = () -> failed.accept(replica.notLeader());
         if (!leader.propose(
                 Command.newBuilder().setDrop(step).build(),

@@ -57,6 +57,11 @@ final class HomeLog {
 
     void add(Turn turn) {
         Write write = turn.write();
+        Failure unfit = RestoreFence.whyNotLogged(write, home.services);
+        if (unfit != null) {
+            turn.refuseSoon(unfit);
+            return;
+        }
         long version = Math.max(
                 Math.max(highestVersion, home.state.highestVersion()) + write.getFolded() + 1,
                 Math.max(write.getStamp() + 1, home.services.clock().now()));

@@ -77,6 +77,7 @@ public final class HomeState implements RangeState {
     private final PendingChanges pending = new PendingChanges();
 
     private final LayerCuts cuts;
+    private final RestoreFence fence;
     private long items;
     private long bytes;
     private long highestVersion;
@@ -104,6 +105,7 @@ public final class HomeState implements RangeState {
         this.expiring = meta.getExpiring();
         this.forgotten = meta.getForgotten();
         this.cuts = new LayerCuts(meta.getCutsList());
+        this.fence = new RestoreFence(meta);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
                 .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
@@ -152,6 +154,10 @@ public final class HomeState implements RangeState {
 
     boolean hasExpiring() {
         return expiring > 0;
+    }
+
+    long lasting() {
+        return items - expiring;
     }
 
     /** False if no item in memory has a deadline up to this time. */
@@ -306,6 +312,9 @@ public final class HomeState implements RangeState {
                     .setVersion(version)
                     .setFirst(step.getFirst())
                     .build());
+            if (step.getEndsRestore()) {
+                fence.end(version);
+            }
         } else if (step.getKind() == DropStep.Kind.CLEAR && cut != null && cut.getCleared() == 0) {
             LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
             table().clear(clearing, changes);
@@ -352,6 +361,10 @@ public final class HomeState implements RangeState {
                 || cuts.mayHaveCleared(name, write.getStamp())) {
             return STALE;
         }
+        Failure fenced = fence.admit(name, write);
+        if (fenced != null) {
+            return refusal(fenced);
+        }
         boolean exists = isItem(name, row);
         highestVersion += Integer.toUnsignedLong(write.getFolded());
         long version = nextVersion(Math.max(batch.getClock(), write.getStamp() + 1));
@@ -362,7 +375,7 @@ public final class HomeState implements RangeState {
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, exists, conflict);
         List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
-        if (conflict || (write.getDelete() && !row.exists())) {
+        if (conflict || (write.getDelete() && !row.exists()) || (write.getRestore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);
             return new Decision(result(receipt), null, exists, false);
         }
@@ -510,8 +523,11 @@ public final class HomeState implements RangeState {
     }
 
     private static Decision refusal(Failure.Code code, String message) {
-        return new Decision(
-                WriteResult.newBuilder().setFailure(Wire.failure(code, message)).build(), null, false, false);
+        return refusal(Wire.failure(code, message));
+    }
+
+    private static Decision refusal(Failure failure) {
+        return new Decision(WriteResult.newBuilder().setFailure(failure).build(), null, false, false);
     }
 
     @Override
@@ -527,7 +543,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return RangeMeta.newBuilder()
+        return fence.describe(RangeMeta.newBuilder())
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(highestVersion)

@@ -172,7 +172,7 @@ public final class LocateService {
         if (!request.getCountLayer().isEmpty()) {
             reply.setCount(state.counts().of(request.getCountLayer()));
         }
-        reply.setItems(state.items()).setSettled(state.settledVersion());
+        reply.setItems(state.items()).setLasting(state.lasting()).setSettled(state.settledVersion());
     }
 
     private record Listed(ItemName name, HomeRow row) {}

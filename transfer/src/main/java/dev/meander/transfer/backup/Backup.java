@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,13 +54,22 @@ public final class Backup {
 
     private final Path dir;
     private final Share share;
+    private final @Nullable String name;
     private final Supplier<MeanderClient> connect;
     private final Tally tally;
     private final Consumer<String> notes;
 
-    public Backup(Path dir, Share share, Supplier<MeanderClient> connect, Tally tally, Consumer<String> notes) {
+    /** @param name the same in all shares of this backup, or null */
+    public Backup(
+            Path dir,
+            Share share,
+            @Nullable String name,
+            Supplier<MeanderClient> connect,
+            Tally tally,
+            Consumer<String> notes) {
         this.dir = dir;
         this.share = share;
+        this.name = name;
         this.connect = connect;
         this.tally = tally;
         this.notes = notes;
@@ -70,7 +80,8 @@ public final class Backup {
         refuseStrangers();
         try (MeanderClient client = connect.get()) {
             List<String> servers = Manifest.serversOf(client);
-            Map<String, Long> layers = client.layers();
+            Retry retry = new Retry(servers.size());
+            Map<String, Long> layers = retry.call(client::layers);
             if (layers.containsKey(Ledger.LAYER)) {
                 throw new MeanderException(
                         ErrorCode.CONFLICT,
@@ -87,15 +98,17 @@ public final class Backup {
                 }
                 // Again, since another process may have had the lock meanwhile.
                 Optional<Manifest> begun = begun(servers);
-                Manifest plan = begun.orElseGet(() -> Manifest.plan(share, servers, partsFor(items, client.status())));
+                Manifest plan = begun.isPresent()
+                        ? begun.get()
+                        : Manifest.plan(share, name, servers, partsFor(items, retry.call(client::status)));
                 removePartialFiles();
                 if (begun.isPresent()) {
                     notes.accept("Resuming the backup that began at " + plan.started() + ".");
                 } else {
                     plan.write(dir);
                 }
-                List<Part.Summary> parts = complete(plan, threads, items / share.of(), new Retry(servers.size()));
-                plan.finish(parts).write(dir);
+                List<Part.Summary> parts = complete(plan, threads, items / share.of(), retry);
+                plan.finish(parts, Contents.manifests(dir, Contents.files(dir))).write(dir);
                 Files.delete(lockFile);
                 return new Result(
                         parts.stream().mapToLong(Part.Summary::items).sum(),
@@ -128,6 +141,11 @@ public final class Backup {
         List<Manifest> manifests = Contents.manifests(dir, files);
         if (!manifests.stream().allMatch(manifest -> manifest.isOfCluster(servers))) {
             throw refusal("holds a backup of another cluster");
+        }
+        for (Manifest other : manifests) {
+            if (!Objects.equals(other.name(), name)) {
+                throw refusal("holds a backup " + (other.name() == null ? "without a name" : "named " + other.name()));
+            }
         }
         Optional<Manifest> own =
                 manifests.stream().filter(other -> other.share().equals(share)).findAny();

@@ -59,6 +59,11 @@ public final class Contents {
      * @throws IllegalArgumentException naming a file that is missing, unfinished, damaged or of another backup
      */
     public static Contents check(Path dir, int threads) throws IOException {
+        return check(dir, threads, false);
+    }
+
+    /** @param mixedShares whether shares of one cluster may be of different backups */
+    public static Contents check(Path dir, int threads, boolean mixedShares) throws IOException {
         List<Manifest> manifests = manifests(dir, files(dir));
         if (manifests.isEmpty()) {
             throw new IllegalArgumentException(dir + " holds no backup: it has no manifest.json");
@@ -81,6 +86,11 @@ public final class Contents {
                 throw new IllegalArgumentException(
                         dir + " lacks share " + share + ": " + share.manifestFile() + " is missing");
             }
+        }
+        Optional<String> mismatch = mixedShares ? Optional.empty() : Siblings.mismatch(manifests);
+        if (mismatch.isPresent()) {
+            throw new IllegalArgumentException("in " + dir + ", " + mismatch.get()
+                    + ". Each item would be as old as its share. If that is what you want, add --mixed-shares");
         }
         Contents contents = new Contents(dir, manifests);
         Workers.each(threads, contents.parts, Listed::check);

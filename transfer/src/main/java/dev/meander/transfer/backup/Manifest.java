@@ -14,6 +14,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -23,6 +25,8 @@ import tools.jackson.databind.json.JsonMapper;
  * Describes one share of a backup. It is written first, as a plan, and again with its parts once they are all on disk.
  *
  * @param id drawn at random, and part of each part's checksum
+ * @param name what the operator has called the backup, the same in all shares; null if nothing
+ * @param beside the ids of the other shares that were in its folder when it finished, by their numbers; null in 0.3.0
  * @param servers the ids of the cluster's servers. Clients are not told a cluster's id, but no two clusters share a server.
  * @param slices how many parts it will have
  * @param finished null, and no parts are listed, until it is whole
@@ -31,6 +35,8 @@ record Manifest(
         int format,
         String id,
         Share share,
+        @Nullable String name,
+        @Nullable Map<Integer, String> beside,
         List<String> servers,
         Instant started,
         @Nullable Instant finished,
@@ -43,8 +49,9 @@ record Manifest(
     /** Several times the manifest of the most parts. */
     private static final long MAX_BYTES = 64 << 20;
 
-    static Manifest plan(Share share, List<String> servers, int slices) {
-        return new Manifest(FORMAT, UUID.randomUUID().toString(), share, servers, now(), null, slices, List.of());
+    static Manifest plan(Share share, @Nullable String name, List<String> servers, int slices) {
+        return new Manifest(
+                FORMAT, UUID.randomUUID().toString(), share, name, null, servers, now(), null, slices, List.of());
     }
 
     static List<String> serversOf(MeanderClient client) {
@@ -73,8 +80,19 @@ record Manifest(
         return manifest;
     }
 
-    Manifest finish(List<Part.Summary> written) {
-        return new Manifest(format, id, share, servers, started, now(), slices, written);
+    Manifest finish(List<Part.Summary> written, List<Manifest> inFolder) {
+        Map<Integer, String> others = new TreeMap<>();
+        inFolder.forEach(other -> others.put(other.share.number(), other.id));
+        others.remove(share.number());
+        return new Manifest(format, id, share, name, others, servers, started, now(), slices, written);
+    }
+
+    boolean saw(Manifest other) {
+        return beside != null && other.id.equals(beside.get(other.share.number()));
+    }
+
+    boolean sawAnotherInPlaceOf(Manifest other) {
+        return beside != null && beside.containsKey(other.share.number()) && !saw(other);
     }
 
     boolean isOfCluster(List<String> itsServers) {

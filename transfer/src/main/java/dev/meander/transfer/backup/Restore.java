@@ -41,11 +41,19 @@ public final class Restore {
      * @throws MeanderException with {@code CONFLICT} if the cluster has items that are not from this restore
      */
     public int run(int threads) throws IOException {
+        if (share.number() > backup.parts()) {
+            notes.accept("The backup has only " + backup.parts() + " parts, so this share has none.");
+            return backup.parts();
+        }
         try (MeanderClient client = connect.get()) {
             int servers = client.readMap(ClusterMap::serverCount);
             Retry retry = new Retry(servers);
             Ledger ledger = new Ledger(client, backup.id());
-            BitSet done = retry.call(ledger::open);
+            retry.run(() -> Fence.requireOf(client));
+            Ledger.Progress progress = retry.call(ledger::open);
+            long number = progress.number();
+            BitSet done = progress.done();
+            retry.run(() -> Fence.raise(client, number));
             List<Integer> own = IntStream.range(0, backup.parts())
                     .filter(part -> part % share.of() == share.number() - 1 && !done.get(part))
                     .boxed()
@@ -58,12 +66,15 @@ public final class Restore {
             tally.expect(own.stream().mapToLong(backup::items).sum());
             AtomicInteger left = new AtomicInteger(backup.parts() - done.cardinality());
             Workers.each(threads, own, connect, (sender, part) -> {
-                load(sender, servers, part);
+                load(sender, servers, number, part);
                 left.accumulateAndGet(
-                        backup.parts() - retry.call(() -> ledger.mark(part)).cardinality(), Math::min);
+                        backup.parts()
+                                - retry.call(() -> ledger.mark(number, part)).cardinality(),
+                        Math::min);
             });
             if (left.get() == 0) {
-                retry.call(() -> ledger.close(backup.lasting()));
+                retry.run(() -> ledger.check(number, backup.lasting()));
+                retry.run(ledger::close);
             }
             return left.get();
         }
@@ -80,9 +91,13 @@ public final class Restore {
         }
     }
 
-    private void load(MeanderClient client, int servers, int part) throws IOException {
+    private void load(MeanderClient client, int servers, long number, int part) throws IOException {
+        Loader.Sender sender = writes -> client.async()
+                .batch(writes.stream().map(write -> write.restoring(number)).toList());
         Loader loader = new Loader(
-                List.of(client.async()::batch), servers, (_, why) -> why + ". Run the same command again to resume");
+                List.of(sender),
+                servers,
+                (_, why) -> why + ". If the restore is unfinished, run the same command again to resume");
         backup.read(part, loader);
         loader.finish();
         tally.add(loader.saved());

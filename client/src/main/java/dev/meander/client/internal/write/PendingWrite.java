@@ -114,7 +114,8 @@ public final class PendingWrite {
                 .setFolded(superseded.size())
                 .setIfAbsent(write.condition == WriteSpec.Condition.ABSENT)
                 .setIfPresent(write.condition == WriteSpec.Condition.PRESENT)
-                .setIfVersion(write.version)
+                .setIfVersion(write.condition == WriteSpec.Condition.VERSION ? write.version : 0)
+                .setRestore(write.condition == WriteSpec.Condition.RESTORE ? write.version : 0)
                 .setAttributes(extras.attributes())
                 .setWhere(extras.where().toWire())
                 .setTtlMs(extras.ttlMillis());

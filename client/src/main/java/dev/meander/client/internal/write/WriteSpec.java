@@ -14,7 +14,9 @@ public final class WriteSpec {
         NONE,
         ABSENT,
         PRESENT,
-        VERSION
+        VERSION,
+        /** The version is the number of a restore. */
+        RESTORE
     }
 
     /** What few writes have, kept apart so that the millions of an import stay small. */
