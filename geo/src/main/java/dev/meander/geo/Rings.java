@@ -1,11 +1,16 @@
 package dev.meander.geo;
 
+import com.google.common.geometry.S2;
 import com.google.common.geometry.S2Error;
 import com.google.common.geometry.S2Loop;
 import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Polygon;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the rings of one polygon into S2's form, or says what is wrong with them. */
 final class Rings {
@@ -22,29 +27,132 @@ final class Rings {
         if (rings.isEmpty()) {
             throw new IllegalArgumentException(where + " has no ring");
         }
-        List<S2Loop> loops = new ArrayList<>();
-        for (List<Position> ring : rings) {
-            String name = (loops.isEmpty() ? "the outer ring" : "hole " + loops.size()) + " of " + where;
-            S2Loop loop = loop(ring, name);
-            if (!loops.isEmpty() && !loops.get(0).contains(loop)) {
+        List<List<S2Point>> points = rings.stream().map(Rings::points).toList();
+        List<S2Polygon> shapes = new ArrayList<>();
+        for (int i = 0; i < rings.size(); i++) {
+            String name = (i == 0 ? "the outer ring" : "hole " + i) + " of " + where;
+            List<S2Point> others = new ArrayList<>();
+            points.subList(0, i).forEach(others::addAll);
+            points.subList(i + 1, points.size()).forEach(others::addAll);
+            S2Polygon shape = shape(Junctions.insert(points.get(i), others), isCut(rings.get(i)), name);
+            if (i > 0 && !shapes.get(0).contains(shape)) {
                 throw new IllegalArgumentException(name + " is not inside its outer ring");
             }
-            loops.add(loop);
+            shapes.add(shape);
         }
-        S2Polygon polygon = new S2Polygon(new ArrayList<>(loops));
-        S2Error error = new S2Error();
-        if (loops.size() > 1 && polygon.findValidationError(error)) {
+        if (shapes.size() == 1) {
+            return shapes.get(0);
+        }
+        S2Polygon polygon = evenOdd(shapes);
+        if (polygon.findValidationError(new S2Error())) {
             throw new IllegalArgumentException("two rings of " + where + " cross or share an edge");
         }
-        if (loops.stream().skip(1).anyMatch(hole -> hole.depth() != 1)) {
-            throw new IllegalArgumentException("a hole of " + where + " is inside another");
+        for (int i = 1; i < shapes.size(); i++) {
+            for (int k = 1; k < shapes.size(); k++) {
+                if (i != k && shapes.get(i).contains(shapes.get(k))) {
+                    throw new IllegalArgumentException("a hole of " + where + " is inside another");
+                }
+            }
         }
         return polygon;
     }
 
+    /** The ground that is in an odd number of the shapes, whose edges must not cross. */
+    private static S2Polygon evenOdd(List<S2Polygon> shapes) {
+        List<S2Loop> loops = new ArrayList<>();
+        shapes.forEach(shape -> shape.getLoops().forEach(loop -> loops.add(normalized(loop.vertices()))));
+        return withSide(
+                loops,
+                S2.origin(),
+                shapes.stream().filter(shape -> shape.contains(S2.origin())).count() % 2 == 1);
+    }
+
+    /** Of the two sides of these loops, the one that has the point, or else the one that lacks it. */
+    private static S2Polygon withSide(List<S2Loop> loops, S2Point point, boolean has) {
+        S2Polygon polygon = new S2Polygon(loops);
+        if (polygon.contains(point) == has) {
+            return polygon;
+        }
+        S2Polygon other = new S2Polygon();
+        other.initToComplement(polygon);
+        return other;
+    }
+
+    /** Whether it runs along both sides of a flat map. */
+    private static boolean isCut(List<Position> ring) {
+        return ring.stream().anyMatch(vertex -> vertex.lon() == 180)
+                && ring.stream().anyMatch(vertex -> vertex.lon() == -180);
+    }
+
+    /** The two sides of a cut get the same vertices. */
+    private static List<S2Point> points(List<Position> ring) {
+        ring.forEach(vertex -> Geo.checkPosition(vertex.lat(), vertex.lon()));
+        List<S2Point> points = distinct(ring.stream()
+                .map(vertex -> Geo.point(vertex.lat(), vertex.lon()))
+                .toList());
+        return isCut(ring)
+                ? distinct(Junctions.insert(
+                        points, points.stream().filter(Rings::isOnAntimeridian).toList()))
+                : points;
+    }
+
+    /** A band round the globe falls into loops when its cut is taken out, and is the side on which the cut was. */
+    private static S2Polygon shape(List<S2Point> ring, boolean cut, String name) {
+        List<S2Loop> loops = new ArrayList<>();
+        S2Point inside = null;
+        ArrayDeque<List<S2Point>> parts = new ArrayDeque<>(List.of(ring));
+        while (!parts.isEmpty()) {
+            List<S2Point> part = distinct(parts.remove());
+            Seam seam = cut ? seam(part) : null;
+            if (seam == null) {
+                loops.add(loop(part, name));
+                continue;
+            }
+            inside = S2Point.normalize(S2Point.add(part.get(seam.there), part.get(seam.there + 1)));
+            List<S2Point> rest = new ArrayList<>(part.subList(seam.back + 1, part.size()));
+            rest.addAll(part.subList(0, seam.there + 1));
+            parts.add(part.subList(seam.there + 1, seam.back));
+            parts.add(rest);
+        }
+        S2Polygon shape = inside == null ? new S2Polygon(loops) : withSide(loops, inside, true);
+        S2Error error = new S2Error();
+        if (inside != null && shape.findValidationError(error)) {
+            throw new IllegalArgumentException(name + " intersects itself: " + error.text());
+        }
+        return shape;
+    }
+
+    /** Two edges of a ring, by their first vertices, that run both ways along one stretch of the antimeridian. */
+    private record Seam(int there, int back) {}
+
+    private static @Nullable Seam seam(List<S2Point> ring) {
+        Map<List<Double>, Integer> edges = new HashMap<>();
+        for (int i = 0; i < ring.size(); i++) {
+            S2Point from = ring.get(i);
+            S2Point to = ring.get((i + 1) % ring.size());
+            if (isOnAntimeridian(from) && isOnAntimeridian(to)) {
+                Integer there = edges.get(List.of(to.getZ() + 0.0, from.getZ() + 0.0));
+                if (there != null) {
+                    return new Seam(there, i);
+                }
+                edges.put(List.of(from.getZ() + 0.0, to.getZ() + 0.0), i);
+            }
+        }
+        return null;
+    }
+
+    private static boolean isOnAntimeridian(S2Point point) {
+        return point.getX() < SAME && Math.abs(point.getY()) < SAME;
+    }
+
+    private static S2Loop normalized(List<S2Point> points) {
+        S2Loop loop = new S2Loop(points);
+        loop.normalize();
+        return loop;
+    }
+
     /** Whichever way the ring turns, it stands for the smaller of the two sides. */
-    private static S2Loop loop(List<Position> ring, String name) {
-        List<S2Point> points = distinct(ring);
+    private static S2Loop loop(List<S2Point> points, String name) {
         if (points.size() < 3) {
             throw new IllegalArgumentException(name + " has fewer than 3 distinct vertices, or encloses nothing");
         }
@@ -66,11 +174,9 @@ final class Rings {
      * Leaves out repeated vertices, and edges that are walked there and straight back. A ring round a pole, drawn for a
      * flat map, goes along the antimeridian to the pole and back like that.
      */
-    private static List<S2Point> distinct(List<Position> ring) {
+    private static List<S2Point> distinct(List<S2Point> ring) {
         List<S2Point> points = new ArrayList<>();
-        for (Position position : ring) {
-            Geo.checkPosition(position.lat(), position.lon());
-            S2Point point = Geo.point(position.lat(), position.lon());
+        for (S2Point point : ring) {
             int size = points.size();
             if (size >= 2 && isSame(points.get(size - 2), point)) {
                 points.remove(size - 1);

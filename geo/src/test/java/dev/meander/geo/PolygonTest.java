@@ -78,6 +78,74 @@ class PolygonTest {
     }
 
     @Test
+    void takesABandRoundTheGlobe() {
+        for (double[] lats : new double[][] {{-23, 23}, {-70, 70}, {50, 60}}) {
+            List<Position> band = new ArrayList<>(parallel(lats[0], -180, 180));
+            band.add(new Position(lats[0] + 1, 180));
+            band.addAll(parallel(lats[1], 180, -180));
+            double middle = (lats[0] + lats[1]) / 2;
+            for (int start = 0; start < band.size(); start += 5) {
+                Collections.rotate(band, 5);
+                Collections.reverse(band);
+                Polygon polygon = of(band, ring(middle - 1, 10, middle - 1, 12, middle + 1, 11));
+                SpanSet covering = new SpanSet(polygon.covering());
+                for (double lon : new double[] {-180, -90, 0, 133, 180}) {
+                    assertThat(polygon.contains(middle, lon)).isTrue();
+                    assertThat(covering.contains(new Key(Geo.cell(middle, lon), 0)))
+                            .isTrue();
+                    assertThat(polygon.contains(lats[0] - 2, lon)).isFalse();
+                    assertThat(polygon.contains(lats[1] + 2, lon)).isFalse();
+                }
+                assertThat(polygon.contains(middle, 11)).isFalse();
+            }
+            refused("hole 1 of the polygon is not inside", band, ring(80, 10, 80, 12, 82, 11));
+        }
+    }
+
+    @Test
+    void takesABandWithAnIslandOnTheCut() {
+        List<Position> band = new ArrayList<>(parallel(-20, -180, 180));
+        band.addAll(ring(-5, 180, 0, 175, 5, 180));
+        band.addAll(parallel(20, 180, -180));
+        band.addAll(ring(5, -180, 0, -175, -5, -180));
+        Polygon polygon = of(band);
+        assertThat(polygon.contains(0, 179)).isFalse();
+        assertThat(polygon.contains(0, -179)).isFalse();
+        assertThat(polygon.contains(10, 180)).isTrue();
+        assertThat(polygon.contains(0, 0)).isTrue();
+        assertThat(polygon.contains(30, 0)).isFalse();
+    }
+
+    @Test
+    void theTwoSidesOfACutNeedNotHaveTheSameVertices() {
+        for (List<Position> cut : List.of(
+                ring(-70, 180, -80, 180, -90, 180, -90, -180, -70, -180),
+                ring(-70.5, 180, -90, 180, -90, -180, -70, -180))) {
+            List<Position> coast = new ArrayList<>(parallel(-70, -170, 170));
+            coast.addAll(cut);
+            Polygon cap = of(coast);
+            assertThat(cap.contains(-85, 180)).isTrue();
+            assertThat(cap.contains(-75, 0)).isTrue();
+            assertThat(cap.contains(-69, 180)).isFalse();
+        }
+    }
+
+    @Test
+    void aHoleMayTouchAnEdgeAtOnePoint() {
+        for (double west = -170; west < 170; west += 10) {
+            for (double side : new double[] {west, west + 1}) {
+                double within = side == west ? west + 0.4 : west + 0.6;
+                Polygon polygon = of(
+                        ring(10, west, 10, west + 1, 11, west + 1, 11, west),
+                        ring(10.5, side, 10.3, within, 10.7, within));
+                assertThat(polygon.contains(10.9, west + 0.5)).isTrue();
+                assertThat(polygon.contains(10.5, (side + within) / 2)).isFalse();
+            }
+        }
+        refused("share an edge", SQUARE, ring(2, 0, 4, 0, 3, 1));
+    }
+
+    @Test
     void groundInsideAHoleIsNotMet() {
         Polygon polygon = of(SQUARE, ring(1, 1, 1, 9, 9, 9, 9, 1));
         assertThat(new Circle(5, 5, 100_000).covering()).noneMatch(polygon::meets);
@@ -115,6 +183,12 @@ class PolygonTest {
     private static List<Position> ring(double... latLons) {
         return IntStream.range(0, latLons.length / 2)
                 .mapToObj(i -> new Position(latLons[2 * i], latLons[2 * i + 1]))
+                .toList();
+    }
+
+    private static List<Position> parallel(double lat, int from, int to) {
+        return IntStream.rangeClosed(0, Math.abs(to - from) / 10)
+                .mapToObj(i -> new Position(lat, from + Math.signum(to - from) * 10 * i))
                 .toList();
     }
 
