@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -37,6 +38,12 @@ final class RecoverCommand extends ClientCommand {
             names = "--accept-loss",
             description = "Do it, and give up the servers that do not answer. Without this, nothing is changed.")
     private boolean acceptLoss;
+
+    @Option(
+            names = "--plan",
+            paramLabel = "CODE",
+            description = "With --accept-loss: stop if more would be lost than the run that printed this code showed.")
+    private @Nullable String plan;
 
     @Override
     public Integer call() {
@@ -56,7 +63,7 @@ final class RecoverCommand extends ClientCommand {
         try (NettyRuntime loop =
                 NettyRuntime.start("recover", cluster.security(), Protocol.SERVERS, crashed::completeExceptionally)) {
             Recovery recovery = new Recovery(loop, loop, seeds, itemsPerPass, terminal()::say);
-            return recovery.start(acceptLoss)
+            return recovery.start(acceptLoss, plan)
                     .applyToEither(crashed, findings -> findings)
                     .join();
         } catch (CompletionException e) {
@@ -96,7 +103,8 @@ final class RecoverCommand extends ClientCommand {
                 acceptLoss
                         ? "Recovered. The cluster serves."
                         : "Nothing was changed. Servers that can come back with their disks lose nothing, so try that"
-                                + " first. Otherwise run this again with --accept-loss.");
+                                + " first. Otherwise run this again with --accept-loss"
+                                + (findings.plan().isEmpty() ? "." : " --plan " + findings.plan()));
     }
 
     private void printLost(Findings findings) {
@@ -171,6 +179,7 @@ final class RecoverCommand extends ClientCommand {
                 "needed", findings.needsRecovery(),
                 "recovered", acceptLoss && findings.needsRecovery(),
                 "ranges", Lists.transform(findings.lost(), RecoverCommand::toJson),
+                "plan", findings.plan(),
                 "given_up", findings.givenUp(),
                 "unreadable", findings.unreadable(),
                 "unfinished", findings.unfinished(),

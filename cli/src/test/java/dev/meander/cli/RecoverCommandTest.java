@@ -49,7 +49,10 @@ class RecoverCommandTest {
 
         cluster.startNode("n1");
         cluster.startNode("n2");
-        JsonNode done = on("recover", "--accept-loss", "--json").ok().json();
+        String plan = on("recover", "--json").ok().json().get("plan").asString();
+        on("recover", "--accept-loss", "--plan", "0" + plan).exits(Exit.UNAVAILABLE, "no longer what plan");
+        JsonNode done =
+                on("recover", "--accept-loss", "--plan", plan, "--json").ok().json();
         assertThat(done.get("recovered").asBoolean()).isTrue();
         assertThat(done.get("ranges")
                         .valueStream()

@@ -26,12 +26,18 @@ import dev.meander.wire.Server;
 import dev.meander.wire.StepRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of a recovery that only a range's leader can serve. {@code UNAVAILABLE} and {@code MISROUTED} mean that
  * the coordinator should ask again, and {@code CONFLICT} that another run has taken the range over.
+ *
+ * <p>Ground that was not lost goes on answering queries, so it is not held, and takes steps only with the <em>ticket</em>
+ * of the run that has claimed it last. A run uses a ticket only if it still held every home after it got that, and a
+ * later run claims all ground after it has taken the homes and before it reads. So an overtaken run's steps are either
+ * logged before the later one reads, or refused.
  */
 final class LeaderRequests {
     /** A page of evidence is this many pieces of a snapshot. */
@@ -42,6 +48,11 @@ final class LeaderRequests {
     private final Services services;
     private final Host host;
     private final ReplicaAdmin replicas;
+
+    private record Claim(long run, long ticket) {}
+
+    /** A claim ends with the term of the leader that took it. */
+    private final Map<Leadership, Claim> claims = new WeakHashMap<>();
 
     LeaderRequests(Services services, Host host, ReplicaAdmin replicas) {
         this.services = services;
@@ -75,6 +86,7 @@ final class LeaderRequests {
         final Leadership leader;
         final Consumer<Message.Builder> reply;
         final Span span;
+        final RecoveryReply.Builder answer = RecoveryReply.newBuilder();
 
         Call(RecoveryRequest request, Replica replica, Leadership leader, Consumer<Message.Builder> reply) {
             this.request = request;
@@ -126,11 +138,33 @@ final class LeaderRequests {
                 reply.accept(Message.newBuilder().setFailure(obstacle != null ? obstacle : wrongKind()));
                 return;
             }
+            if (request.getSteps().getStepsCount() == 0) {
+                claim();
+            } else if (!hasTicket()) {
+                reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "this run has no claim on range " + replica.id()));
+                return;
+            }
             StepRequest.Builder steps = StepRequest.newBuilder();
             request.getSteps().getStepsList().stream()
                     .filter(step -> span.contains(StepService.keyOf(step)))
                     .forEach(steps::addSteps);
             propose(Command.newBuilder().setSteps(steps));
+        }
+
+        private void claim() {
+            Claim claim = claims.get(leader);
+            if (claim == null || claim.run != request.getRun()) {
+                claim = new Claim(request.getRun(), services.loop().random().nextLong(1, Long.MAX_VALUE));
+                claims.put(leader, claim);
+            }
+            answer.setMark(claim.ticket);
+        }
+
+        /** A coordinator or a leader that has only cluster version 1 knows no tickets. */
+        private boolean hasTicket() {
+            long ticket = request.getSteps().getGeneration();
+            return new Claim(request.getRun(), ticket).equals(claims.get(leader))
+                    || (ticket == 0 && services.version().current() == 1);
         }
 
         void mend() {
@@ -193,8 +227,7 @@ final class LeaderRequests {
         }
 
         private void done() {
-            RecoveryService.answer(
-                    RecoveryReply.newBuilder().setRange(replica.hint()).setNext(Wire.of(span.end())), reply);
+            RecoveryService.answer(answer.setRange(replica.hint()).setNext(Wire.of(span.end())), reply);
         }
 
         private void later() {

@@ -43,6 +43,7 @@ public final class RecoveryService {
     private final Surveyor surveyor;
     private final LeaderRequests leaders;
     private final Fences fences;
+    /** Negative until the first fence, and then unlike that of any other start, so a fence from before is refused. */
     private long run;
 
     public RecoveryService(Services services, Host host, ReplicaAdmin replicas, SetAside setAside) {
@@ -53,6 +54,7 @@ public final class RecoveryService {
         this.surveyor = new Surveyor(services, host, replicas, this.setAside);
         this.fences = new Fences(services);
         this.leaders = new LeaderRequests(services, host, replicas);
+        this.run = services.loop().random().nextLong(Long.MIN_VALUE, 0);
     }
 
     public void handle(RecoveryRequest request, Consumer<Message.Builder> reply) {
@@ -97,7 +99,7 @@ public final class RecoveryService {
     }
 
     private void ifObeyed(RecoveryRequest request, Consumer<Message.Builder> reply, Runnable action) {
-        if (run != 0 && request.getRun() == run) {
+        if (request.getRun() == run) {
             action.run();
         } else {
             reply.accept(takenOver());
@@ -105,6 +107,9 @@ public final class RecoveryService {
     }
 
     private void fence(RecoveryRequest.Fence fence, Runnable saved) {
+        if (!host.takeUp(fence.getVersion())) {
+            return;
+        }
         if (host.cluster() == 0) {
             host.joined(fence.getCluster());
         }

@@ -183,6 +183,7 @@ final class Surveyor {
                 // If every server has lost its disk, nothing else says who else there was.
                 survey.addFolders(Survey.Folder.newBuilder()
                         .setCluster(cluster)
+                        .setVersion(saved.node().getVersion())
                         .addAllServers(saved.servers().getServersList()));
             }
         });

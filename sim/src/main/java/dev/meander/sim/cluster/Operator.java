@@ -9,8 +9,11 @@ import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
+import dev.meander.wire.Failure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the shipped recovery, in a process of its own. Its methods run the world, so they are not for use in an event. */
 public final class Operator {
@@ -24,17 +27,30 @@ public final class Operator {
     public final class Run {
         private final SimLoop loop = new SimLoop(computer);
         private final CompletableFuture<Findings> result;
+        private final List<String> lines = new ArrayList<>();
 
-        private Run(boolean acceptLoss) {
+        private Run(boolean acceptLoss, @Nullable String plan) {
             cluster.machines.forEach(machine -> machine.mayRebuild |= acceptLoss);
             List<String> seeds = Lists.transform(cluster.machines, machine -> machine.computer.address());
             Recovery recovery = new Recovery(
-                    loop,
-                    cluster.network.attach(loop),
-                    List.copyOf(seeds),
-                    world.between(20, 100_000),
-                    line -> world.trace(() -> "recovery: " + line));
-            result = recovery.start(acceptLoss);
+                    loop, cluster.network.attach(loop), List.copyOf(seeds), world.between(20, 100_000), this::said);
+            result = recovery.start(acceptLoss, plan);
+        }
+
+        private void said(String line) {
+            world.trace(() -> "recovery: " + line);
+            lines.add(line);
+        }
+
+        /** Whether it has printed a line of progress that begins so. */
+        public boolean hasSaid(String beginning) {
+            return lines.stream().anyMatch(line -> line.startsWith(beginning));
+        }
+
+        /** As Ctrl-Z would, until the result is run. */
+        public Runnable suspend() {
+            loop.pause();
+            return loop::resume;
         }
 
         public boolean hasEnded() {
@@ -72,7 +88,7 @@ public final class Operator {
     /** Returns when the cluster serves. At least two servers must answer, if only with empty disks. */
     public Findings recover() {
         try {
-            Findings findings = begin(true).await();
+            Findings findings = acceptAnyLoss();
             world.count("recovery.ranges", findings.lost().size());
             world.count("recovery.items-mended", findings.disagreements());
             return findings;
@@ -81,7 +97,24 @@ public final class Operator {
         }
     }
 
+    /** Ground with no copy is given up only by the code of a plan that has shown it. */
+    private Findings acceptAnyLoss() {
+        try {
+            return begin(true).await();
+        } catch (RecoveryException e) {
+            if (e.code() != Failure.Code.CONFLICT) {
+                throw e;
+            }
+            return carryOut(look()).await();
+        }
+    }
+
     public Run begin(boolean acceptLoss) {
-        return new Run(acceptLoss);
+        return new Run(acceptLoss, null);
+    }
+
+    /** Accepts the loss that a look has shown, and no other. */
+    public Run carryOut(Findings shown) {
+        return new Run(true, shown.plan());
     }
 }

@@ -15,6 +15,7 @@ import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,17 +24,22 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 
 /**
  * What the servers that answer have said, at about one moment.
  *
  * @param cluster 0 if no server that answers is in one, or has set a folder of one aside
  * @param answers by node, without those that have been given up
- * @param joined the nodes among them that are in the cluster; the others are empty, and wait to be let in
+ * @param returned by node, those that have been given up and have yet to set their folders aside
+ * @param joined the nodes among {@code answers} that are in the cluster; the others are empty, and wait to be let in
  * @param silent the addresses that gave no answer
  */
-record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, Set<String> silent) {
+record Census(
+        long cluster,
+        SortedMap<Long, Survey> answers,
+        SortedMap<Long, Survey> returned,
+        Set<Long> joined,
+        Set<String> silent) {
     private static final long SURVEY_NANOS = RecoveryService.CONFIRM_NANOS + 2 * Session.SECOND;
 
     /** Takes one census after another, and finds the servers through each other. */
@@ -41,11 +47,36 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
         private final Session session;
         private final List<String> seeds;
         private final Set<String> introduced = new HashSet<>();
+        /** All that anybody has given, and not only each server's newest: a copy of its disk may run at another. */
+        private final Set<String> addresses = new LinkedHashSet<>();
+        /** The servers that have answered in this run, by the address that they advertise. */
+        private final Map<String, String> names = new TreeMap<>();
+
+        private final Set<Long> holders = new HashSet<>();
         private long cluster;
+        private int version;
 
         Taker(Session session, List<String> seeds) {
             this.session = session;
             this.seeds = seeds;
+            addresses.addAll(seeds);
+        }
+
+        /** The highest cluster version that a server or a set-aside folder has shown. */
+        int version() {
+            return version;
+        }
+
+        /** Whether the node has answered in this run, with some replica. */
+        boolean hasShownReplicas(long node) {
+            return holders.contains(node);
+        }
+
+        /** The names of the servers that have answered in this run, and are not among these. */
+        List<String> missingFrom(Collection<Survey> answers) {
+            Map<String, String> missing = new TreeMap<>(names);
+            answers.forEach(answer -> missing.remove(answer.getSelf().getAddress()));
+            return List.copyOf(missing.values());
         }
 
         /** With spans, the servers say all that they know of those keys. */
@@ -75,9 +106,8 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
 
         private CompletableFuture<Void> askNew(SpanSet spans, Map<String, Message> replies) {
             // A server that is gone may have come back empty at its old address.
-            CompletableFuture<?>[] calls = Stream.concat(
-                            seeds.stream(), session.map.servers().stream().map(Server::getAddress))
-                    .distinct()
+            session.map.servers().forEach(server -> addresses.add(server.getAddress()));
+            CompletableFuture<?>[] calls = addresses.stream()
                     .filter(address -> !replies.containsKey(address))
                     .map(address -> ask(address, spans).thenAccept(reply -> replies.put(address, reply)))
                     .toArray(CompletableFuture[]::new);
@@ -114,12 +144,20 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
                 Survey survey = reply.getRecoveryReply().getSurvey();
                 if (reply.getCluster() == cluster && cluster != 0 && reply.hasRecoveryReply()) {
                     introduced.add(address);
-                    survey.getMap().getServersList().forEach(session.map::learn);
+                    learn(survey.getMap().getServersList(), reply.getVersion());
                 }
                 survey.getFoldersList().stream()
                         .filter(folder -> folder.getCluster() == cluster)
-                        .forEach(folder -> folder.getServersList().forEach(session.map::learn));
+                        .forEach(folder -> learn(folder.getServersList(), folder.getVersion()));
             });
+        }
+
+        private void learn(List<Server> servers, int used) {
+            version = Math.max(version, used);
+            for (Server server : servers) {
+                session.map.learn(server);
+                addresses.add(server.getAddress());
+            }
         }
 
         /** That of the servers named or, if all are empty, of the folders that they have set aside. */
@@ -143,7 +181,7 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
         }
 
         private Census collect(Map<String, Message> replies) {
-            Census census = new Census(cluster, new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+            Census census = new Census(cluster, new TreeMap<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
             replies.forEach((address, reply) -> {
                 if (Wire.failureOf(reply).getCode() == Failure.Code.UNAUTHORIZED && seeds.contains(address)) {
                     throw new RecoveryException(
@@ -151,27 +189,50 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
                             "a recovery needs admin credentials: "
                                     + reply.getFailure().getMessage());
                 }
-                Survey survey = reply.getRecoveryReply().getSurvey();
-                long node = survey.getSelf().getId();
-                Server listed = session.map.server(node);
                 if (!reply.hasRecoveryReply()) {
                     census.silent.add(address);
-                } else if ((reply.getCluster() == cluster || reply.getCluster() == 0)
-                        && (listed == null || listed.getState() != Server.State.GONE)) {
-                    session.answersAt(node, address);
-                    census.answers.put(node, survey);
-                    if (reply.getCluster() != 0) {
-                        census.joined.add(node);
-                    }
+                } else if (reply.getCluster() == cluster || reply.getCluster() == 0) {
+                    count(address, reply, census);
                 }
             });
             return census;
         }
+
+        private void count(String address, Message reply, Census census) {
+            Survey survey = reply.getRecoveryReply().getSurvey();
+            Server self = survey.getSelf();
+            Server listed = session.map.server(self.getId());
+            boolean gone = listed != null && listed.getState() == Server.State.GONE;
+            Survey twin = (gone ? census.returned : census.answers).put(self.getId(), survey);
+            if (twin != null && !twin.getSelf().getAddress().equals(self.getAddress())) {
+                throw new RecoveryException(
+                        Failure.Code.INVALID,
+                        ("the servers at %s and %s run on copies of one disk, that of %s. Stop the one that does not"
+                                        + " belong, or keep the two clusters from reaching each other")
+                                .formatted(twin.getSelf().getAddress(), self.getAddress(), self.getName()));
+            }
+            session.answersAt(self.getId(), address);
+            names.put(self.getAddress(), self.getName());
+            if (survey.getCopiesList().stream()
+                    .anyMatch(copy -> copy.getFolder().isEmpty())) {
+                holders.add(self.getId());
+            }
+            if (!gone && reply.getCluster() != 0) {
+                census.joined.add(self.getId());
+            }
+        }
+    }
+
+    /** Those that have been given up too. */
+    SortedMap<Long, Survey> everyone() {
+        SortedMap<Long, Survey> all = new TreeMap<>(answers);
+        all.putAll(returned);
+        return all;
     }
 
     /** Of this cluster, replicas and set-aside ones alike. */
     List<Copy> copies() {
-        return answers.values().stream()
+        return everyone().values().stream()
                 .flatMap(survey -> survey.getCopiesList().stream())
                 .filter(copy -> copy.getCluster() == cluster)
                 .toList();
@@ -179,7 +240,9 @@ record Census(long cluster, SortedMap<Long, Survey> answers, Set<Long> joined, S
 
     /** The replicas that lead their ranges with a majority behind them. */
     List<Copy> leaders() {
-        return copies().stream().filter(Copy::getLeading).toList();
+        return copies().stream()
+                .filter(copy -> copy.getLeading() && answers.containsKey(copy.getNode()))
+                .toList();
     }
 
     /** The highest of a setting over all servers. */

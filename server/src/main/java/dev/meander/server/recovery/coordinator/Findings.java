@@ -9,6 +9,7 @@ import java.util.List;
  * What a recovery found and, if it was allowed to, did.
  *
  * @param lost the ranges that had no majority, in key order
+ * @param plan stands for what would be lost, so that a run can be held to that; empty if no range is lost
  * @param givenUp the names of the servers whose disks must never serve again
  * @param unreadable the set-aside folders that could not be read, each with its server and the reason
  * @param unfinished whether an earlier recovery had been interrupted, and left ranges out of service
@@ -19,6 +20,7 @@ import java.util.List;
  */
 public record Findings(
         List<LostRange> lost,
+        String plan,
         List<String> givenUp,
         List<String> unreadable,
         boolean unfinished,

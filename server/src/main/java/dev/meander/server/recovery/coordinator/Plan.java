@@ -94,6 +94,14 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
         return new Plan(lost, givenUp, revivals);
     }
 
+    /** The ground that would start empty. */
+    SpanSet groundWithoutCopy() {
+        return new SpanSet(revivals.stream()
+                .filter(revival -> revival.copies.isEmpty() && RangeKind.of(revival.span.start()) == RangeKind.GROUND)
+                .map(Revival::span)
+                .toList());
+    }
+
     /** Cuts the span wherever a copy, a bad block or a known range begins or ends, and joins neighbours with the same best copy. */
     private static void divide(Span span, List<Part> all, ClusterMap newest, List<Revival> revivals) {
         List<Part> parts = all.stream().filter(part -> part.span.overlaps(span)).toList();

@@ -20,8 +20,8 @@ import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.Place;
+import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
-import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ final class Reconciler {
     private static final int BATCH_BYTES = 128 << 10;
 
     private final Session session;
+    private final Claims claims;
     private final SpanSet revived;
     private final List<Span> passes = new ArrayList<>();
     private final Consumer<String> progress;
@@ -53,6 +55,7 @@ final class Reconciler {
     /** @param revived the keys whose ranges may have gone back in time */
     Reconciler(Session session, SpanSet revived, long passCount, Consumer<String> progress) {
         this.session = session;
+        this.claims = new Claims(session);
         this.revived = revived;
         this.progress = progress;
         long width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), passCount);
@@ -95,13 +98,14 @@ final class Reconciler {
 
     /** Every home must be held. {@code mended} is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(BiConsumer<ItemName, Verdict.Harm> mended) {
-        return eachPass(homes -> judge(homes).thenCompose(suspects -> {
-            List<ByteString> harmed = suspects.stream()
-                    .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
-                    .map(Suspect::name)
-                    .toList();
-            return Rescue.search(session, harmed).thenCompose(found -> mend(homes, suspects, found, mended));
-        }));
+        return claims.claimAll()
+                .thenCompose(_ -> eachPass(homes -> judge(homes).thenCompose(suspects -> {
+                    List<ByteString> harmed = suspects.stream()
+                            .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
+                            .map(Suspect::name)
+                            .toList();
+                    return Rescue.search(session, harmed).thenCompose(found -> mend(homes, suspects, found, mended));
+                })));
     }
 
     private CompletableFuture<Void> mend(
@@ -138,8 +142,10 @@ final class Reconciler {
                         homes,
                         rows,
                         row -> ItemName.of(row.getName()).homeKey(),
-                        batch -> RecoveryRequest.newBuilder()
-                                .setMend(HomeMend.newBuilder().addAllRows(batch))));
+                        (key, batch) -> session.askLeader(
+                                key,
+                                RecoveryRequest.newBuilder()
+                                        .setMend(HomeMend.newBuilder().addAllRows(batch)))));
     }
 
     private static Evidence evidenceOf(Change arrival) {
@@ -156,12 +162,7 @@ final class Reconciler {
     }
 
     private CompletableFuture<Void> step(List<Change> steps) {
-        return send(
-                Span.GROUND,
-                steps,
-                StepService::keyOf,
-                batch -> RecoveryRequest.newBuilder()
-                        .setSteps(StepRequest.newBuilder().addAllSteps(batch)));
+        return send(Span.GROUND, steps, StepService::keyOf, claims::send);
     }
 
     /** An item that something must be done or said about. */
@@ -228,7 +229,10 @@ final class Reconciler {
 
     /** Gets each entry to the leader of its key, in batches. */
     private <T extends MessageLite> CompletableFuture<Void> send(
-            Span span, List<T> entries, Function<T, Key> keyOf, Function<List<T>, RecoveryRequest.Builder> request) {
+            Span span,
+            List<T> entries,
+            Function<T, Key> keyOf,
+            BiFunction<Key, List<T>, CompletableFuture<RecoveryReply>> deliver) {
         TreeMap<Key, List<T>> byKey = entries.stream().collect(groupingBy(keyOf, TreeMap::new, toList()));
         return session.walk(span, rest -> {
             SortedMap<Key, List<T>> left = byKey.subMap(rest.start(), rest.end());
@@ -238,8 +242,7 @@ final class Reconciler {
             Key end = endOfBatch(left, rest.end());
             List<T> batch =
                     left.headMap(end).values().stream().flatMap(List::stream).toList();
-            return session.askLeader(left.firstKey(), request.apply(batch))
-                    .thenApply(reply -> Key.min(end, Wire.key(reply.getNext())));
+            return deliver.apply(left.firstKey(), batch).thenApply(reply -> Key.min(end, Wire.key(reply.getNext())));
         });
     }
 

@@ -2,6 +2,7 @@ package dev.meander.server.recovery.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -28,12 +29,12 @@ import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.RecoveryRequest.Fence;
 import dev.meander.wire.Server;
 import dev.meander.wire.StatusRequest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a recovery.
@@ -75,11 +76,16 @@ public final class Recovery {
         this.report = new Report(session);
     }
 
-    /** Call once, from any thread. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}. */
-    public CompletableFuture<Findings> start(boolean acceptLoss) {
+    /**
+     * Call once, from any thread. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}, whose
+     * code is {@code CONFLICT} if more would be lost than the operator has agreed to.
+     *
+     * @param plan from the {@link Findings} that the operator has read, if any
+     */
+    public CompletableFuture<Findings> start(boolean acceptLoss, @Nullable String plan) {
         return completedFuture(null)
                 .thenComposeAsync(_ -> examine(), session.loop)
-                .thenCompose(state -> acceptLoss ? repair(state) : audit(state))
+                .thenCompose(state -> acceptLoss ? repair(state, new Consent(session, surveys, plan)) : audit(state))
                 .thenApply(_ -> report.findings())
                 .whenComplete((_, _) -> session.close());
     }
@@ -103,13 +109,19 @@ public final class Recovery {
                 return completedFuture(new State(census, Plan.of(census, session.map, leaderless)));
             }
             return askedNanos - beganNanos > census.most(Survey::getPatienceMs) * 1_000_000L
-                    ? plan(leaderless)
+                    ? plan(leaderless, session.loop.nanos())
                     : session.sleep(POLL_NANOS).thenCompose(_ -> watch(leaderless, beganNanos));
         });
     }
 
-    private CompletableFuture<State> plan(SpanSet lost) {
+    /** No plan is made without a server that has answered in this run, since it may have the best copy. */
+    private CompletableFuture<State> plan(SpanSet lost, long beganNanos) {
         return surveys.take(lost).thenCompose(census -> {
+            List<String> missing = surveys.missingFrom(census.everyone().values());
+            if (!missing.isEmpty()) {
+                return pause(beganNanos, String.join(", ", missing) + " answered earlier in this run, and no longer")
+                        .thenCompose(_ -> plan(lost, beganNanos));
+            }
             if (census.cluster() == 0) {
                 throw new RecoveryException(
                         Failure.Code.UNAVAILABLE, "no server that answers has any data of a cluster");
@@ -118,7 +130,7 @@ public final class Recovery {
             Plan plan = Plan.of(census, session.map, lost);
             return plan.lost().spans().equals(lost.spans())
                     ? completedFuture(new State(census, plan))
-                    : plan(plan.lost());
+                    : plan(plan.lost(), session.loop.nanos());
         });
     }
 
@@ -138,14 +150,16 @@ public final class Recovery {
                 : completedFuture(null);
     }
 
-    private CompletableFuture<Void> repair(State state) {
+    private CompletableFuture<Void> repair(State state, Consent consent) {
         if (state.plan.lost().isEmpty()) {
             return audit(state)
                     .thenCompose(_ -> enroll())
-                    .thenCompose(_ -> report.findings().needsRecovery() ? mend(state) : completedFuture(null))
+                    .thenCompose(_ -> report.findings().needsRecovery()
+                            ? setAsideReturned(state.census).thenCompose(_ -> mend(state))
+                            : completedFuture(null))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
         }
-        return fence(state).thenCompose(fenced -> {
+        return fence(state, consent).thenCompose(fenced -> {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
             return new Founder(session, fenced.census)
                     .revive(fenced.plan)
@@ -156,9 +170,9 @@ public final class Recovery {
     }
 
     /** Gives a state that was surveyed with all of its plan's fences in place, so its copies no longer change. */
-    private CompletableFuture<State> fence(State state) {
+    private CompletableFuture<State> fence(State state, Consent consent) {
         Census census = state.census;
-        if (census.answers().size() == 1 && census.most(Survey::getMinReplicas) > 1) {
+        if (census.everyone().size() == 1 && census.most(Survey::getMinReplicas) > 1) {
             throw new RecoveryException(
                     Failure.Code.UNAVAILABLE,
                     "only one server answers, and a range needs two to serve. Start another, with an empty folder");
@@ -167,34 +181,74 @@ public final class Recovery {
                 Sets.intersection(state.plan.givenUp(), census.answers().keySet());
         return session.each(Sets.difference(state.plan.givenUp(), stale), node -> requireOutOfReach(node, census))
                 .thenCompose(_ -> {
+                    consent.require(census, state.plan);
                     progress.accept("Fencing the replicas of the lost ranges");
                     Fence.Builder fence = fenceFor(state);
                     return session.each(census.answers().entrySet(), answer -> {
                         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                                 .setFence(fence.setPreviousRun(answer.getValue().getRun()));
                         CompletableFuture<RecoveryReply> reply = session.ask(answer.getKey(), request);
-                        // One that is given up may set its folder aside before it has answered.
-                        return stale.contains(answer.getKey()) ? reply.handle((_, _) -> true) : reply;
+                        // One that is given up may set its folder aside before it has answered, and an empty one may
+                        // stop for its build. The next census shows what has become of them.
+                        return stale.contains(answer.getKey())
+                                        || !census.joined().contains(answer.getKey())
+                                ? reply.handle((_, _) -> true)
+                                : reply;
                     });
                 })
-                .thenCompose(_ -> awaitReturn(
-                        census.answers().values().stream()
-                                .map(answer -> answer.getSelf().getName())
-                                .toList(),
-                        session.loop.nanos()))
-                .thenCompose(_ -> plan(state.plan.lost()))
+                .thenCompose(_ -> dismissReturned(census))
+                .thenCompose(_ -> awaitReturn(session.loop.nanos()))
+                .thenCompose(_ -> plan(state.plan.lost(), session.loop.nanos()))
                 .thenCompose(next -> {
+                    requireNotOvertaken(census, next.census);
                     report.examined(next.census, next.plan, false);
-                    boolean stands = next.plan.givenUp().isEmpty()
-                            && next.plan.lost().spans().equals(state.plan.lost().spans())
-                            // A fence for a disk that was given up may have reached its empty successor.
-                            && next.census.answers().keySet().stream()
-                                    .allMatch(node -> session.map.server(node) != null)
-                            && next.census.answers().values().stream()
-                                    .allMatch(answer -> answer.getRun() == session.run
-                                            && answer.getDisk().getVerdict() == DiskState.Verdict.CONFIRMED);
-                    return stands ? completedFuture(next) : fence(next);
+                    if (!stands(state, next)) {
+                        return fence(next, consent);
+                    }
+                    consent.require(next.census, next.plan);
+                    return completedFuture(next);
                 });
+    }
+
+    private boolean stands(State fenced, State next) {
+        return next.plan.givenUp().isEmpty()
+                && next.census.returned().isEmpty()
+                && next.plan.lost().spans().equals(fenced.plan.lost().spans())
+                // A fence for a disk that was given up may have reached its empty successor.
+                && next.census.answers().keySet().stream().allMatch(node -> session.map.server(node) != null)
+                && next.census.answers().values().stream()
+                        .allMatch(answer -> answer.getRun() == session.run
+                                && answer.getDisk().getVerdict() == DiskState.Verdict.CONFIRMED);
+    }
+
+    /** Keys that this run found lost may have new ranges by now. */
+    private void requireNotOvertaken(Census before, Census after) {
+        Set<Long> earlier =
+                before.answers().values().stream().map(Survey::getRun).collect(toSet());
+        if (after.answers().values().stream()
+                .map(Survey::getRun)
+                .anyMatch(run -> run > 0 && run != session.run && !earlier.contains(run))) {
+            throw new RecoveryException(Failure.Code.UNAVAILABLE, "another recovery has taken over");
+        }
+    }
+
+    /** So that their folders are searched for missing items, also when no range is lost. */
+    private CompletableFuture<Void> setAsideReturned(Census census) {
+        return census.returned().isEmpty()
+                ? completedFuture(null)
+                : dismissReturned(census).thenCompose(_ -> awaitReturn(session.loop.nanos()));
+    }
+
+    /** Has the servers that are back on disks given up before set them aside, since only then can they be used. */
+    private CompletableFuture<Void> dismissReturned(Census census) {
+        return session.each(
+                census.returned().keySet(),
+                node -> session.call(
+                        node,
+                        Message.newBuilder()
+                                .setRecovery(RecoveryRequest.newBuilder()
+                                        .setGivenUp(requireNonNull(session.map.server(node)))),
+                        Session.SECOND));
     }
 
     private Fence.Builder fenceFor(State state) {
@@ -211,6 +265,7 @@ public final class Recovery {
                 .forEach(answer -> session.map.learn(
                         answer.getSelf().toBuilder().setRevision(1).build()));
         return Fence.newBuilder()
+                .setVersion(surveys.version() > 1 ? surveys.version() : 0)
                 .setCluster(state.census.cluster())
                 .addAllServers(session.map.servers())
                 .addAllSpans(Lists.transform(state.plan.lost().spans(), Wire::of));
@@ -239,16 +294,15 @@ public final class Recovery {
      * A server whose disk was given up comes back empty, with its copies in a set-aside folder. One that waited for a
      * peer which was given up gets its verdict.
      */
-    private CompletableFuture<Void> awaitReturn(List<String> names, long beganNanos) {
+    private CompletableFuture<Void> awaitReturn(long beganNanos) {
         return surveys.rollCall().thenCompose(answers -> {
-            List<String> missing = new ArrayList<>(names);
-            answers.stream()
+            List<String> missing = surveys.missingFrom(answers.stream()
                     .filter(answer -> !isAboutToKnow(answer.getDisk()))
-                    .forEach(answer -> missing.remove(answer.getSelf().getName()));
+                    .toList());
             return missing.isEmpty()
                     ? completedFuture(null)
                     : pause(beganNanos, "no answer, or no verdict on the disk, from " + String.join(", ", missing))
-                            .thenCompose(_ -> awaitReturn(names, beganNanos));
+                            .thenCompose(_ -> awaitReturn(beganNanos));
         });
     }
 
@@ -284,7 +338,7 @@ public final class Recovery {
                 .thenCompose(_ -> {
                     // Only now, since a verdict rests on the mark that its home had when it was lost.
                     long mark = Math.max(session.clock(), reconciler.highestVersion());
-                    return toEachLeader(
+                    return session.toEachLeader(
                             Span.HOMES,
                             RecoveryRequest.newBuilder()
                                     .setMend(HomeMend.newBuilder().setMark(mark)));
@@ -296,13 +350,8 @@ public final class Recovery {
 
     private CompletableFuture<Void> hold(List<Span> spans, boolean held) {
         return session.each(
-                spans, span -> toEachLeader(span, RecoveryRequest.newBuilder().setHold(held)));
-    }
-
-    private CompletableFuture<Void> toEachLeader(Span span, RecoveryRequest.Builder request) {
-        return session.walk(
-                span,
-                rest -> session.askLeader(rest.start(), request.clone()).thenApply(reply -> Wire.key(reply.getNext())));
+                spans,
+                span -> session.toEachLeader(span, RecoveryRequest.newBuilder().setHold(held)));
     }
 
     /** The keys of the ranges that this run or an earlier one has taken out of service. */

@@ -15,6 +15,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Report {
     private final ListMultimap<Verdict.Harm, ItemName> harmed = LinkedListMultimap.create();
     private List<Findings.LostRange> lost = List.of();
     private List<String> unreadable = List.of();
+    private String code = "";
     private boolean unfinished;
     private long disagreements;
 
@@ -36,10 +38,12 @@ final class Report {
 
     /** A later plan takes the place of an earlier one, but what that one gave up stays given up. */
     void examined(Census census, Plan plan, boolean anyHeld) {
+        Map<Long, Survey> servers = census.everyone();
         unfinished |= anyHeld;
+        code = code.isEmpty() && !plan.lost().isEmpty() ? Consent.codeOf(census, plan) : code;
         plan.givenUp().forEach(node -> givenUp.add(session.nameOf(node)));
         lost = plan.revivals().stream()
-                .map(revival -> describe(revival, census))
+                .map(revival -> describe(revival, census, servers))
                 .toList();
         unreadable = census.answers().values().stream()
                 .flatMap(survey -> survey.getUnreadableList().stream()
@@ -61,6 +65,7 @@ final class Report {
     Findings findings() {
         return new Findings(
                 lost,
+                code,
                 List.copyOf(givenUp),
                 unreadable,
                 unfinished,
@@ -80,7 +85,7 @@ final class Report {
                                 && Wire.span(copy.getRange()).overlaps(span));
     }
 
-    private Findings.LostRange describe(Plan.Revival revival, Census census) {
+    private Findings.LostRange describe(Plan.Revival revival, Census census, Map<Long, Survey> servers) {
         RangeDescriptor range = requireNonNullElse(revival.former(), RangeDescriptor.getDefaultInstance());
         List<String> missing = range.getMembers().getVotersList().stream()
                 .filter(voter -> !hasReplica(census.answers().get(Ids.nodeOf(voter)), revival.span()))
@@ -89,9 +94,7 @@ final class Report {
                 .toList();
         List<Findings.Remnant> copies = revival.copies().stream()
                 .map(copy -> new Findings.Remnant(
-                        requireNonNull(census.answers().get(copy.getNode()))
-                                .getSelf()
-                                .getName(),
+                        requireNonNull(servers.get(copy.getNode())).getSelf().getName(),
                         copy.getFolder(),
                         copy.getItems(),
                         copy.getLastIndex(),

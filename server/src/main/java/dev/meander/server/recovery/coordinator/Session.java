@@ -13,6 +13,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
+import dev.meander.server.rollback.DiskPeers;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
@@ -25,8 +26,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One run's way to the servers: what it knows of them, and its calls. Futures complete on the loop. */
 final class Session {
@@ -52,6 +55,9 @@ final class Session {
     /** Where each node has answered, which from here may not be the address that it advertises. */
     private final Map<Long, String> addresses = new HashMap<>();
 
+    /** The node that has answered last at each address. */
+    private final Map<String, Long> occupants = new TreeMap<>();
+
     private long clock;
     private long progressNanos;
 
@@ -72,14 +78,15 @@ final class Session {
 
     void answersAt(long node, String address) {
         addresses.put(node, address);
+        occupants.put(address, node);
     }
 
     /** The nodes that have answered, and have not been given up since. */
     List<Long> answering() {
-        return map.servers().stream()
-                .filter(server -> server.getState() != Server.State.GONE)
-                .map(Server::getId)
-                .filter(addresses::containsKey)
+        // Of the nodes that have answered at one address, only the last is still there.
+        return occupants.values().stream()
+                .distinct()
+                .filter(node -> !DiskPeers.isGone(map, node))
                 .toList();
     }
 
@@ -124,11 +131,21 @@ final class Session {
 
     /** Asks the leader of the key's range, until it has done what is asked. */
     CompletableFuture<RecoveryReply> askLeader(Key key, RecoveryRequest.Builder request) {
-        return askLeader(key, request.setKey(Wire.of(key)), loop.nanos(), 0);
+        return askLeader(key, request, () -> completedFuture(null));
+    }
+
+    /** {@code renew} runs before each attempt but the first, and may change the request. */
+    CompletableFuture<RecoveryReply> askLeader(
+            Key key, RecoveryRequest.Builder request, Supplier<CompletableFuture<Void>> renew) {
+        return askLeader(key, request.setKey(Wire.of(key)), renew, loop.nanos(), 0);
     }
 
     private CompletableFuture<RecoveryReply> askLeader(
-            Key key, RecoveryRequest.Builder request, long beganNanos, int attempt) {
+            Key key,
+            RecoveryRequest.Builder request,
+            Supplier<CompletableFuture<Void>> renew,
+            long beganNanos,
+            int attempt) {
         long node = candidate(key, attempt);
         return call(node, message(request), request.hasScan() ? CALL_NANOS : 5 * SECOND)
                 .thenCompose(reply -> {
@@ -138,13 +155,17 @@ final class Session {
                         return completedFuture(reply.getRecoveryReply());
                     }
                     Failure failure = reply.getFailure();
-                    if (isFinal(failure) || loop.nanos() - Math.max(beganNanos, progressNanos) > STUCK_NANOS) {
+                    // The renewals before a step's attempts succeed, and are no progress.
+                    long sinceNanos =
+                            request.getSteps().getStepsCount() > 0 ? beganNanos : Math.max(beganNanos, progressNanos);
+                    if (isFinal(failure) || loop.nanos() - sinceNanos > STUCK_NANOS) {
                         throw failed(node, failure);
                     }
                     failure.getHintsList().forEach(map::learn);
                     return meetLeader(key, node)
                             .thenCompose(_ -> sleep(RETRY_NANOS))
-                            .thenCompose(_ -> askLeader(key, request, beganNanos, attempt + 1));
+                            .thenCompose(_ -> renew.get())
+                            .thenCompose(_ -> askLeader(key, request, renew, beganNanos, attempt + 1));
                 });
     }
 
@@ -205,6 +226,12 @@ final class Session {
                 .toList();
         checkState(new SpanSet(stretches).covers(span), "some keys of %s have no range", span);
         return each(stretches, stretch -> walkOn(stretch, visit));
+    }
+
+    /** Has the leader of every range of the span do what is asked. */
+    CompletableFuture<Void> toEachLeader(Span span, RecoveryRequest.Builder request) {
+        return walk(
+                span, rest -> askLeader(rest.start(), request.clone()).thenApply(reply -> Wire.key(reply.getNext())));
     }
 
     private static CompletableFuture<Void> walkOn(Span rest, Function<Span, CompletableFuture<Key>> visit) {

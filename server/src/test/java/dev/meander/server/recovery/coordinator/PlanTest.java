@@ -76,7 +76,7 @@ class PlanTest {
     }
 
     private static Plan plan(Span leaderless, Copy... copies) {
-        Census census = new Census(0, new TreeMap<>(), Set.of(), Set.of());
+        Census census = new Census(0, new TreeMap<>(), new TreeMap<>(), Set.of(), Set.of());
         for (Copy copy : copies) {
             census.answers()
                     .put(copy.getNode(), Survey.newBuilder().addCopies(copy).build());

@@ -1,0 +1,86 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.common.hash.Hashing;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Ids;
+import dev.meander.wire.Failure;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the operator has agreed to lose. With the code of a plan that is just what the plan showed. Without one it is the
+ * disks that are silent throughout the run, as long as all ground keeps some copy.
+ */
+final class Consent {
+    private static final int CODE_DIGITS = 8;
+
+    private final Session session;
+    private final Census.Taker surveys;
+    private final @Nullable String code;
+
+    /** From the run's first plan. Later ones differ from it, since its fences change what the servers hold. */
+    private @Nullable Set<Long> disks;
+
+    private SpanSet withoutCopy = new SpanSet();
+
+    Consent(Session session, Census.Taker surveys, @Nullable String code) {
+        this.session = session;
+        this.surveys = surveys;
+        this.code = code;
+    }
+
+    /** Stands for the lost keys, the silent disks that are given up, and the disks that have copies. */
+    static String codeOf(Census census, Plan plan) {
+        Set<Long> sources = plan.revivals().stream()
+                .flatMap(revival -> revival.copies().stream())
+                .map(copy -> Ids.nodeOf(copy.getReplica()))
+                .collect(toCollection(TreeSet::new));
+        List<?> terms = List.of(plan.lost().spans(), plan.groundWithoutCopy().spans(), silent(census, plan), sources);
+        return Hashing.sha256().hashString(terms.toString(), UTF_8).toString().substring(0, CODE_DIGITS);
+    }
+
+    /** Throws unless the plan may be carried out. */
+    void require(Census census, Plan plan) {
+        Set<Long> silent = silent(census, plan);
+        List<Long> failed = silent.stream().filter(surveys::hasShownReplicas).toList();
+        if (!failed.isEmpty()) {
+            throw new RecoveryException(
+                    Failure.Code.UNAVAILABLE,
+                    "the disk of " + names(failed) + " was there earlier in this run, and is not now");
+        }
+        if (code != null && disks == null && code.equals(codeOf(census, plan))) {
+            disks = silent;
+            withoutCopy = plan.groundWithoutCopy();
+        }
+        if (code != null && (disks == null || !disks.containsAll(silent))) {
+            throw refusal("what would be lost is no longer what plan " + code + " showed", silent);
+        }
+        if (!plan.groundWithoutCopy().spans().stream().allMatch(withoutCopy::covers)) {
+            throw refusal("some ground would start empty, since no server that answers has a copy of it", silent);
+        }
+    }
+
+    private RecoveryException refusal(String reason, Set<Long> silent) {
+        return new RecoveryException(
+                Failure.Code.CONFLICT,
+                reason + (silent.isEmpty() ? "" : " (no answer from " + names(silent) + ")")
+                        + ". Run this without --accept-loss and --plan, and read what it would do now");
+    }
+
+    private static Set<Long> silent(Census census, Plan plan) {
+        return plan.givenUp().stream()
+                .filter(node -> !census.answers().containsKey(node))
+                .collect(toCollection(TreeSet::new));
+    }
+
+    private String names(Collection<Long> nodes) {
+        return nodes.stream().map(session::nameOf).sorted().collect(joining(", "));
+    }
+}

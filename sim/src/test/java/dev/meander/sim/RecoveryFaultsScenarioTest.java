@@ -1,0 +1,243 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.meander.client.ClientOptions;
+import dev.meander.client.Hit;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Setting;
+import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.History;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.cluster.Rollout;
+import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.World;
+import dev.meander.wire.RecoveryRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Further faults that meet a recovery, of servers and of the command itself. None may cost more than it was run for. */
+class RecoveryFaultsScenarioTest {
+    private static final int BIKES = 80;
+    private static final Point PARIS = new Point(48.85, 2.35);
+
+    private final Stage stage = new Stage(1, 3, Map.of("snapshot.chunk-bytes", "64"));
+    private final World world = stage.world;
+    private final SimCluster cluster = stage.cluster;
+    private final Operator operator = new Operator(cluster);
+    private final Machine n1 = cluster.machines.get(0);
+    private final Machine n2 = cluster.machines.get(1);
+    private final Machine n3 = cluster.machines.get(2);
+    private final SimClient client = new SimClient(
+            world,
+            cluster.network,
+            cluster.network.add("owner", 0),
+            ClientOptions.of("n1:7000,n2:7000,n3:7000"),
+            new History(),
+            cluster.settings.nanos(Setting.RETENTION_MS));
+
+    RecoveryFaultsScenarioTest() {
+        for (int number = 0; number < BIKES; number++) {
+            assertThat(client.writeNow(Edit.put(Stage.bike(number), PARIS)).error())
+                    .isNull();
+        }
+        world.runFor(2 * SECONDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSurvivorThatCrashesDuringTheRunIsNotGivenUp(boolean fenced) {
+        replaceDisks(n1, n2);
+        Operator.Run run = operator.begin(true);
+        if (fenced) {
+            cluster.await("the fence", 30, () -> run.hasSaid("Fencing"));
+            world.runFor(MILLIS);
+        } else {
+            world.runFor(4 * SECONDS);
+        }
+        n3.stop(false);
+        assertThatThrownBy(run::await).hasMessageContaining("n3");
+
+        n3.start();
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES);
+        assertThat(n3.drive.setAside).isEmpty();
+    }
+
+    @Test
+    void aSurvivorThatStandsStillIsWaitedFor() {
+        replaceDisks(n1, n2);
+        Operator.Run run = operator.begin(true);
+        world.runFor(4 * SECONDS);
+        world.after(15 * SECONDS, n3.pause());
+        assertThat(run.await().givenUp()).containsExactly("n1", "n2");
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void groundIsFoundedEmptyOnlyByAPlanThatShowedIt() {
+        List<Machine> holders = addServersWithoutGround();
+        holders.subList(0, 2).forEach(machine -> machine.stop(true));
+        Findings shown = operator.look();
+        holders.getLast().stop(false);
+        assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("ground would start empty");
+        assertThatThrownBy(() -> operator.carryOut(shown).await()).hasMessageContaining("no longer what plan");
+
+        holders.getLast().start();
+        assertThat(operator.carryOut(operator.look()).await().givenUp()).isEqualTo(shown.givenUp());
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** Without the plan, the older copy would do. */
+    @Test
+    void aPlanIsNotCarriedOutOnceItsBestCopyHasFailed() {
+        n1.stop(true);
+        n1.drive.setAside();
+        assertThat(client.writeNow(Edit.put(Stage.bike(BIKES), PARIS)).error()).isNull();
+        replaceDisks(n2);
+        n1.start();
+        Findings shown = operator.look();
+        n3.stop(false);
+        assertThatThrownBy(() -> operator.carryOut(shown).await()).hasMessageContaining("no longer what plan");
+
+        n3.start();
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES + 1);
+    }
+
+    @Test
+    void aDiskThatAnEarlierRecoveryGaveUpIsTheLastCopy() {
+        n1.stop(true);
+        replaceDisks(n2);
+        operator.recover();
+        cluster.startServers(5);
+        cluster.await("three replicas", 180, cluster::fullyReplicated);
+        world.runFor(60 * SECONDS);
+        // Its seeds and its map name only dead servers, so nobody tells it that it is given up.
+        Stream.concat(Stream.of(n2, n3), cluster.holders(cluster.rangeOf(Key.FIRST)).stream())
+                .distinct()
+                .toList()
+                .forEach(machine -> machine.stop(true));
+        n1.start();
+        world.runFor(5 * SECONDS);
+
+        assertThat(operator.look().lost().getFirst().copies())
+                .extracting(Findings.Remnant::server)
+                .containsExactly("n1");
+        assertThat(n1.drive.setAside).isEmpty();
+        assertThat(operator.recover().gone().count()).isZero();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void aRunThatWasOvertakenBringsNoDroppedItemBack() {
+        for (Machine machine : List.of(n1, n2)) {
+            machine.stop(true);
+            machine.drive.setAside();
+            machine.start();
+        }
+        Operator.Run first = operator.begin(true);
+        Runnable resume =
+                suspendAt(first, request -> request.hasScan() && Span.GROUND.contains(Wire.key(request.getKey())));
+        operator.recover();
+        List<CompletableFuture<Long>> drop = new ArrayList<>();
+        client.loop.execute(() -> drop.add(client.client.dropLayer("bikes")));
+        cluster.await("the drop", 30, () -> !drop.isEmpty() && drop.getFirst().isDone());
+        assertThat(drop.getFirst().join()).isEqualTo(BIKES);
+
+        resume.run();
+        assertThatThrownBy(first::await).hasMessageContaining("taken over");
+        assertThat(everything()).isEmpty();
+    }
+
+    @Test
+    void aRunThatWasOvertakenBeforeItFoundedAnythingLeavesTheNewRangesAlone() {
+        replaceDisks(n1, n2);
+        Operator.Run first = operator.begin(true);
+        Runnable resume = suspendAt(first, request -> request.hasSurvey() && first.hasSaid("Fencing"));
+        operator.recover();
+        long ground = cluster.rangeOf(Key.FIRST).getId();
+
+        resume.run();
+        assertThatThrownBy(first::await).hasMessageContaining("taken over");
+        assertThat(cluster.rangeOf(Key.FIRST).getId()).isEqualTo(ground);
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void anEmptyServerWithTooOldABuildStopsBeforeItIsCountedOn() {
+        List<String> refusals = new ArrayList<>();
+        n2.install(Rollout.OLD, _ -> {}, (machine, reason) -> {
+            refusals.add(reason);
+            machine.install(Rollout.NEW, _ -> {}, (_, again) -> refusals.add(again));
+        });
+        replaceDisks(n1, n2);
+        operator.recover();
+        assertThat(refusals).singleElement().asString().contains("start this server with a later release");
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void aClusterThatIsLeftOnlyInSetAsideFoldersKeepsItsVersion() {
+        cluster.machines.forEach(machine -> machine.stop(true));
+        cluster.machines.forEach(machine -> machine.drive.setAside());
+        cluster.machines.forEach(Machine::start);
+        operator.recover();
+        assertThat(cluster.machines)
+                .allMatch(machine -> machine.host().version().current() == Rollout.NEW.newest());
+    }
+
+    /** Runs the world until the run sends such a request. The result lets it go on. */
+    private Runnable suspendAt(Operator.Run run, Predicate<RecoveryRequest> moment) {
+        List<Runnable> resume = new ArrayList<>();
+        Runnable untap = cluster.network.tap((from, _, message) -> {
+            if (from == operator.computer && resume.isEmpty() && moment.test(message.getRecovery())) {
+                resume.add(run.suspend());
+            }
+        });
+        cluster.await("the moment to suspend the run", 60, () -> !resume.isEmpty());
+        untap.run();
+        return resume.getFirst();
+    }
+
+    /** Gives those that do hold the ground. */
+    private List<Machine> addServersWithoutGround() {
+        cluster.startServers(3);
+        stage.rest();
+        return cluster.holders(cluster.rangeOf(Key.FIRST));
+    }
+
+    private void replaceDisks(Machine... machines) {
+        for (Machine machine : machines) {
+            machine.stop(true);
+        }
+        for (Machine machine : machines) {
+            machine.wipe();
+            machine.start();
+        }
+    }
+
+    private List<Hit> everything() {
+        SimClient.Result result = client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
+        assertThat(result.error()).isNull();
+        return result.hits();
+    }
+}
