@@ -145,7 +145,7 @@ final class RecoverCommand extends ClientCommand {
                     yield "Ground with no copy: every item on it.";
                 }
                 yield range.copies().getFirst().damaged()
-                        ? "Ground with a damaged copy: the items in its bad blocks, and the writes that it had not received."
+                        ? "Ground with a damaged copy: the items in its bad blocks, as far as no other copy has them, and the writes that it had not received."
                         : "Ground with a copy: the writes that this copy had not received.";
             }
             case HOME ->

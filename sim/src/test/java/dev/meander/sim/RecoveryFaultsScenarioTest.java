@@ -9,10 +9,12 @@ import dev.meander.client.ClientOptions;
 import dev.meander.client.Hit;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change;
 import dev.meander.sim.check.History;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -25,8 +27,10 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.World;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -145,6 +149,38 @@ class RecoveryFaultsScenarioTest {
         assertThat(n1.drive.setAside).isEmpty();
         assertThat(operator.recover().gone().count()).isZero();
         assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** A block of a small run lies between far-apart keys, at which other runs have sound rows. */
+    @Test
+    void aBadBlockInTheNewestCopyCostsOnlyWhatNoOlderCopyHas() {
+        n1.stop(true);
+        for (int number = BIKES; number < 2 * BIKES; number++) {
+            assertThat(client.writeNow(Edit.put(Stage.bike(number), PARIS)).error())
+                    .isNull();
+        }
+        assertThat(client.writeNow(new Edit(Stage.bike(1), null, 0, Change.Condition.NONE))
+                        .error())
+                .isNull();
+        world.runFor(3 * cluster.settings.nanos(Setting.RETENTION_MS));
+        n2.stop(true);
+        n3.stop(true);
+        var sound = new TreeMap<>(n3.drive.image.rows(Span.GROUND));
+        List<ItemName> inBlock =
+                List.of(Stage.bike(0).stored(), Stage.bike(BIKES).stored());
+        sound.keySet().removeIf(row -> inBlock.stream().anyMatch(name -> Arrays.equals(name.bytes(), row.name)));
+        n3.drive.damage(Span.GROUND);
+        n3.drive.image.rows(Span.GROUND).putAll(sound);
+        n2.wipe();
+        cluster.machines.forEach(Machine::start);
+
+        assertThat(operator.recover().gone().first())
+                .containsExactly(Stage.bike(BIKES).stored());
+        assertThat(everything())
+                .extracting(hit -> hit.item().id())
+                .hasSize(2 * BIKES - 2)
+                .contains("b0")
+                .doesNotContain("b1");
     }
 
     @Test

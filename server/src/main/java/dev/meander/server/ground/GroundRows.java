@@ -57,7 +57,7 @@ public final class GroundRows {
                 .build();
     }
 
-    static byte[] of(ItemName name, Change change) {
+    public static byte[] of(ItemName name, Change change) {
         return Rows.of(
                 name, change.getLat(), change.getLon(), change.getVersion(), change.getValue(), change.getAttributes());
     }

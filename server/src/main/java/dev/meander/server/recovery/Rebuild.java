@@ -33,15 +33,17 @@ final class Rebuild {
 
     private final RangeState.Factory factory;
     private final Shelf shelf;
+    private final LentRows lent;
     private final Consumer<String> failed;
     /** By the key at which each starts. */
     private final TreeMap<Key, RangeState> states = new TreeMap<>();
 
     private final Changes changes = new Changes();
 
-    Rebuild(RangeState.Factory factory, Shelf shelf, Consumer<String> failed) {
+    Rebuild(RangeState.Factory factory, Shelf shelf, LentRows lent, Consumer<String> failed) {
         this.factory = factory;
         this.shelf = shelf;
+        this.lent = lent;
         this.failed = failed;
     }
 
@@ -114,7 +116,7 @@ final class Rebuild {
             states.put(span.start(), state);
             load(records, loaded);
         };
-        shelf.read(record, both, read, failed);
+        shelf.read(record, lent.mergedInto(both, span), read, failed);
     }
 
     private void apply(Key start, Command command) {

@@ -11,6 +11,7 @@ import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.SavedState;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
@@ -22,6 +23,7 @@ import dev.meander.wire.WireSpan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,7 @@ public final class RecoveryService {
     private final Surveyor surveyor;
     private final LeaderRequests leaders;
     private final Fences fences;
+    private final LentRows lent = new LentRows();
     /** Negative until the first fence, and then unlike that of any other start, so a fence from before is refused. */
     private long run;
 
@@ -67,6 +70,7 @@ public final class RecoveryService {
             case FENCE -> {
                 if (run == request.getRun() || run == request.getFence().getPreviousRun()) {
                     run = request.getRun();
+                    lent.clear();
                     fence(request.getFence(), done);
                 } else {
                     reply.accept(takenOver());
@@ -76,9 +80,16 @@ public final class RecoveryService {
             case DISCARD ->
                 ifObeyed(request, reply, () -> {
                     request.getDiscard().getRevivedList().forEach(services.map()::learn);
+                    lent.clear();
                     replicas.discardSealed(done);
                 });
             case SEARCH -> SetAsideSearch.run(request, setAside, this::parse, page -> answer(page, reply));
+            case BORROW -> ifObeyed(request, reply, () -> borrow(request, reply));
+            case LEND ->
+                ifObeyed(request, reply, () -> {
+                    request.getLend().getStepsList().forEach(lent::add);
+                    done.run();
+                });
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
             default -> leaders.handle(request, reply);
@@ -146,16 +157,30 @@ public final class RecoveryService {
                     Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), new Changes()));
             return;
         }
-        open(revive.getSource().getFolder(), failed, shelf -> {
-            ReplicaRecord copy = shelf.record(revive.getSource().getRange().getId());
+        open(
+                revive.getSource(),
+                failed,
+                (shelf, copy) -> new Rebuild(replicas.states(), shelf, lent, failed)
+                        .run(copy, Lists.transform(ranges, Wire::span), found));
+    }
+
+    private void borrow(RecoveryRequest request, Consumer<Message.Builder> reply) {
+        Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+        open(
+                request.getBorrow().getSource(),
+                failed,
+                (shelf, copy) -> SetAsideSearch.list(request, shelf, copy, page -> answer(page, reply), failed));
+    }
+
+    private void open(Copy source, Consumer<String> failed, BiConsumer<Shelf, ReplicaRecord> opened) {
+        long range = source.getRange().getId();
+        open(source.getFolder(), failed, shelf -> {
+            ReplicaRecord copy = shelf.record(range);
             if (copy == null
-                    || (revive.getSource().getFolder().isEmpty()
-                            && !replicas.isSealed(
-                                    requireNonNull(replicas.get(copy.getRange().getId()))))) {
-                failed.accept(
-                        "the copy of range " + revive.getSource().getRange().getId() + " is gone, or is not sealed");
+                    || (source.getFolder().isEmpty() && !replicas.isSealed(requireNonNull(replicas.get(range))))) {
+                failed.accept("the copy of range " + range + " is gone, or is not sealed");
             } else {
-                new Rebuild(replicas.states(), shelf, failed).run(copy, Lists.transform(ranges, Wire::span), found);
+                opened.accept(shelf, copy);
             }
         });
     }

@@ -20,6 +20,7 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -30,21 +31,53 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Looks for items by name all over one set-aside folder: in its rows, and in the steps that only its log has. */
+/**
+ * Looks for items by name all over one set-aside folder, or for all those at some keys of one copy: in the rows, and in
+ * the steps that only the log has.
+ */
 final class SetAsideSearch implements Disk.RowReader {
     private static final int PAGE_BYTES = 4 << 20;
 
-    private final Set<ByteString> names = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+    private final Predicate<ByteString> wanted;
     private final Key from;
     /** The finds at the lowest keys, as the steps that would put them back. */
     private final TreeMap<Key, List<Change>> found = new TreeMap<>();
 
-    private Key end = Span.GROUND.end();
+    private Key end;
     private long bytes;
 
-    private SetAsideSearch(RecoveryRequest request) {
-        names.addAll(request.getSearch().getNamesList());
-        from = Wire.key(request.getKey());
+    private SetAsideSearch(Predicate<ByteString> wanted, Key from, Key end) {
+        this.wanted = wanted;
+        this.from = from;
+        this.end = end;
+    }
+
+    /** Gives one page of what is borrowed from the copy. */
+    static void list(
+            RecoveryRequest request,
+            Shelf shelf,
+            ReplicaRecord copy,
+            Consumer<RecoveryReply.Builder> done,
+            Consumer<String> failed) {
+        SetAsideSearch search = new SetAsideSearch(
+                _ -> true,
+                Wire.key(request.getKey()),
+                Wire.key(request.getBorrow().getEnd()));
+        Tail tail = new Tail(copy, shelf::record);
+        search.addLog(tail);
+        search.read(
+                shelf,
+                Iterables.concat(List.of(copy), tail.absorbed()).iterator(),
+                () -> done.accept(search.finds().setNext(Wire.of(search.end))),
+                failed);
+    }
+
+    private void read(Shelf shelf, Iterator<ReplicaRecord> records, Runnable done, Consumer<String> failed) {
+        if (records.hasNext()) {
+            shelf.read(records.next(), this, () -> read(shelf, records, done, failed), failed);
+        } else {
+            done.run();
+        }
     }
 
     /** Gives one page. Folders are taken in order of name, and one that cannot be read is passed over. */
@@ -60,11 +93,13 @@ final class SetAsideSearch implements Disk.RowReader {
                 done.accept(RecoveryReply.newBuilder());
                 return;
             }
-            SetAsideSearch search = new SetAsideSearch(request);
+            Set<ByteString> names = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+            names.addAll(request.getSearch().getNamesList());
+            SetAsideSearch search = new SetAsideSearch(names::contains, Wire.key(request.getKey()), Span.GROUND.end());
             SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
             Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
             if (request.getSearch().getNodesList().contains(saved.node().getNode())) {
-                saved.replicas().forEach(search::addLog);
+                saved.replicas().forEach(record -> search.addLog(new Tail(record, _ -> null)));
                 setAside.read(folder, new Span(search.from, Span.GROUND.end()), search, answer, _ -> answer.run());
             } else {
                 answer.run();
@@ -72,12 +107,12 @@ final class SetAsideSearch implements Disk.RowReader {
         });
     }
 
-    private void addLog(ReplicaRecord record) {
-        for (Command command : new Tail(record, _ -> null).commands()) {
+    private void addLog(Tail tail) {
+        for (Command command : tail.commands()) {
             command.getSteps().getStepsList().stream()
                     // A patch has only part of an item, and a check none of it.
                     .filter(step -> step.getArrive() && !step.hasPatch() && !step.hasCheck())
-                    .filter(step -> names.contains(step.getName()))
+                    .filter(step -> wanted.test(step.getName()))
                     .forEach(step ->
                             add(step.toBuilder().clearOrigin().clearFresh().build()));
         }
@@ -90,7 +125,7 @@ final class SetAsideSearch implements Disk.RowReader {
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
-        if (names.contains(UnsafeByteOperations.unsafeWrap(name))) {
+        if (GroundRows.isItem(name) && wanted.test(UnsafeByteOperations.unsafeWrap(name))) {
             add(GroundRows.arrival(key.cell(), new ItemName(name), value));
         }
     }
@@ -118,8 +153,12 @@ final class SetAsideSearch implements Disk.RowReader {
         return changes.stream().mapToLong(Change::getSerializedSize).sum();
     }
 
+    private RecoveryReply.Builder finds() {
+        return RecoveryReply.newBuilder().addAllFound(Iterables.concat(found.values()));
+    }
+
     private RecoveryReply.Builder page(String folder, @Nullable String nextFolder) {
-        RecoveryReply.Builder page = RecoveryReply.newBuilder().addAllFound(Iterables.concat(found.values()));
+        RecoveryReply.Builder page = finds();
         return end.equals(Span.GROUND.end())
                 ? page.setNextFolder(requireNonNullElse(nextFolder, ""))
                 : page.setNextFolder(folder).setNext(Wire.of(end));

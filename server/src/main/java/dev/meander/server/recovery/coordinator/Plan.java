@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  * @param givenUp the nodes that must never serve again with their present disks
  * @param revivals in key order; together they have exactly the lost keys
  */
-record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
+record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<Loan> loans) {
+    /** The keys of a bad block in the best copy, at which an older copy may have items that it lacks. */
+    record Loan(Span span, Copy lender, Copy best) {}
+
     /**
      * One new range.
      *
@@ -54,8 +57,7 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
 
     /** Raft's own order: of two logs of one range, the later holds every committed entry that the other does. */
     private static final Comparator<Part> BY_LOG = Comparator.comparingLong((Part part) -> part.copy.getLastTerm())
-            .thenComparingLong(part -> part.copy.getLastIndex())
-            .thenComparing(part -> part.copy.getFolder().isEmpty());
+            .thenComparingLong(part -> part.copy.getLastIndex());
 
     /** Of two ranges that share a key, the one with the higher generation has taken over from the other. */
     private static final Comparator<Part> BY_DESCENT = Comparator.comparingLong(
@@ -81,8 +83,9 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
                 .forEach(node ->
                         newest.learn(requireNonNull(census.answers().get(node)).getMap()));
         List<Revival> revivals = new ArrayList<>();
+        List<Loan> loans = new ArrayList<>();
         for (Span span : leaderless.spans()) {
-            divide(span, parts, newest, revivals);
+            divide(span, parts, newest, revivals, loans);
         }
         SortedSet<Long> givenUp = revivals.isEmpty() ? new TreeSet<>() : toGiveUp(census, known, newest, revivals);
         SpanSet lost = new SpanSet(leaderless.spans());
@@ -91,7 +94,7 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
                 lost.add(Wire.span(leader.getRange()));
             }
         }
-        return new Plan(lost, givenUp, revivals);
+        return new Plan(lost, givenUp, revivals, loans);
     }
 
     /** The ground that would start empty. */
@@ -103,7 +106,7 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
     }
 
     /** Cuts the span wherever a copy, a bad block or a known range begins or ends, and joins neighbours with the same best copy. */
-    private static void divide(Span span, List<Part> all, ClusterMap newest, List<Revival> revivals) {
+    private static void divide(Span span, List<Part> all, ClusterMap newest, List<Revival> revivals, List<Loan> loans) {
         List<Part> parts = all.stream().filter(part -> part.span.overlaps(span)).toList();
         TreeSet<Key> cuts = new TreeSet<>(List.of(Key.FIRST_HOME, Key.CONTROL, span.end()));
         Stream.concat(
@@ -131,21 +134,29 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals) {
                         route == null ? null : route.range(),
                         ranked.stream().map(Part::copy).toList()));
             }
+            for (int i = 1;
+                    Span.GROUND.contains(start)
+                            && i < ranked.size()
+                            && ranked.get(i - 1).damaged.contains(start);
+                    i++) {
+                loans.add(new Loan(new Span(start, end), ranked.get(i).copy, ranked.getFirst().copy));
+            }
             previous = best;
             start = end;
         }
     }
 
-    /** The parts that have the key, best first. Those that have it in a bad block come last. */
+    /** The parts that have the key, best first. A bad block counts only between equal logs, since it may span many sound rows. */
     private static List<Part> rank(List<Part> parts, Key key) {
         Map<Long, List<Part>> byRange = parts.stream()
                 .filter(part -> part.span.contains(key))
-                .sorted(BY_LOG.reversed())
+                .sorted(BY_LOG.thenComparing(part -> !part.damaged.contains(key))
+                        .thenComparing(part -> part.copy.getFolder().isEmpty())
+                        .reversed())
                 .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toList()));
         return byRange.values().stream()
                 .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
                 .flatMap(List::stream)
-                .sorted(Comparator.comparing(part -> part.damaged.contains(key)))
                 .toList();
     }
 
