@@ -21,10 +21,13 @@ final class Junctions {
             S2Point to = ring.get((i + 1) % ring.size());
             S2Point along = S2Point.sub(to, from);
             S2Point normal = S2Point.normalize(S2Point.crossProd(S2Point.add(from, to), along));
-            List<S2Point> met = left.stream()
-                    .filter(point -> Math.abs(normal.dotProd(point)) < ON_EDGE && isBetween(from, point, to, along))
-                    .sorted(Comparator.comparingDouble(from::getDistance))
-                    .toList();
+            List<S2Point> met = new ArrayList<>(0);
+            for (S2Point point : left) {
+                if (Math.abs(normal.dotProd(point)) < ON_EDGE && isBetween(from, point, to, along)) {
+                    met.add(point);
+                }
+            }
+            met.sort(Comparator.comparingDouble(from::getDistance));
             met.forEach(left::remove);
             joined.add(from);
             joined.addAll(met);
