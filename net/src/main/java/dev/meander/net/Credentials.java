@@ -21,7 +21,6 @@ import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
@@ -52,8 +51,9 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * Castle's bcpkix, which nothing else here does.
  */
 public final class Credentials {
-    private static final Duration VALIDITY = Duration.ofDays(3650);
-    private static final Duration CLOCK_ERROR = Duration.ofDays(7);
+    /** RFC 5280's date for no expiry. TLS checks dates by the wall clock, which may be anything. */
+    private static final Instant NEVER = Instant.parse("9999-12-31T23:59:59Z");
+
     private static final X500Name NODE = new X500Name("CN=" + CredentialFiles.NODE_NAME);
     private static final String NODE_FOLDER = "node";
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -173,13 +173,12 @@ public final class Credentials {
     private static X509v3CertificateBuilder certificate(
             X500Name subject, KeyPair keys, X500Name issuer, KeyPair authorityKeys)
             throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, RANDOM),
-                        Date.from(now.minus(CLOCK_ERROR)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(Instant.EPOCH),
+                        Date.from(NEVER),
                         subject,
                         keys.getPublic())
                 .addExtension(
