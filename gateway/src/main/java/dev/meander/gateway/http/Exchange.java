@@ -56,6 +56,7 @@ final class Exchange {
     private @Nullable Bytes body;
     private @Nullable Runnable onWake;
     private @Nullable Gzip gzip;
+    private @Nullable ErrorCode partFailed;
     private List<String> layers = List.of();
     private long heldBytes;
     private boolean packedBody;
@@ -123,6 +124,11 @@ final class Exchange {
 
     HttpHeaders headers() {
         return request.headers();
+    }
+
+    /** For the metrics of a call that has failed in part, though its reply will be a 200. */
+    void setPartFailed(ErrorCode error) {
+        partFailed = error;
     }
 
     /** For the log of slow calls, where the target does not name them. */
@@ -326,8 +332,9 @@ final class Exchange {
             gzip = null;
         }
         connection.release(heldBytes);
+        ErrorCode outcome = error == null ? partFailed : error;
         worker().metrics()
-                .record("http", route == null ? "unknown" : route.name(), error, startNanos, this::describeCall);
+                .record("http", route == null ? "unknown" : route.name(), outcome, startNanos, this::describeCall);
         layers = List.of();
         closeIfDue();
         connection.advance();

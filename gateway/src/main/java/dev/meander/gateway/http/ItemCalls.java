@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reading and writing items by name. */
@@ -25,6 +26,9 @@ final class ItemCalls {
     private static final int RESULT_BYTES = 400;
 
     private static final int PREVIEW_BYTES = 256;
+
+    private static final Set<ErrorCode> CLUSTER_FAULTS =
+            Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN);
 
     private ItemCalls() {}
 
@@ -70,6 +74,11 @@ final class ItemCalls {
                 .toList();
         exchange.setLayers(Lists.transform(writes, Write::layer));
         exchange.reply(exchange.worker().client().batch(writes).thenApply(outcomes -> {
+            outcomes.stream()
+                    .map(Outcome::error)
+                    .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
+                    .findFirst()
+                    .ifPresent(error -> exchange.setPartFailed(error.code()));
             Iterator<Outcome> sent = outcomes.iterator();
             return Json.batch(
                     entries,
