@@ -1,5 +1,6 @@
 package dev.meander.raft;
 
+import com.google.protobuf.ByteString;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayDeque;
@@ -25,6 +26,9 @@ final class Follower {
 
     private long round;
 
+    /** It has had no room for some entries, and the leader does not know that they are missing. */
+    private boolean dropped;
+
     Follower(long leader, Log log, Ledger ledger, Outbox outbox) {
         this.leader = leader;
         this.log = log;
@@ -41,11 +45,18 @@ final class Follower {
         return round;
     }
 
-    void onHeartbeat(RaftMessage heartbeat) {
+    boolean hasDropped() {
+        return dropped;
+    }
+
+    void onHeartbeat(RaftMessage heartbeat, boolean hasRoom) {
         round = Math.max(round, heartbeat.getRound());
         RaftMessage.Builder reply =
                 outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, leader).setRound(heartbeat.getRound());
         if (accept(heartbeat)) {
+            reply.setHint(matched).setIndex(synced());
+        } else if (dropped && !hasRoom) {
+            learnCommit(heartbeat);
             reply.setHint(matched).setIndex(synced());
         } else {
             reject(heartbeat, reply);
@@ -53,7 +64,14 @@ final class Follower {
     }
 
     /** An append without entries only brings the commit index or an offer, and draws no reply. */
-    void onAppend(RaftMessage append) {
+    void onAppend(RaftMessage append, boolean hasRoom) {
+        if (append.getEntriesCount() > 0) {
+            dropped = !hasRoom;
+            if (dropped) {
+                learnCommit(append);
+                return;
+            }
+        }
         boolean accepted = accept(append);
         if (accepted && append.getSynced() > log.commit()) {
             offers.add(append.getSynced());
@@ -111,11 +129,11 @@ final class Follower {
                 if (index <= log.last()) {
                     ledger.truncateAfter(index - 1);
                 }
-                log.append(entry);
+                log.append(detached(entry));
             }
         }
         matched = Math.max(matched, index);
-        log.commitTo(Math.min(leaderCommit, matched));
+        learnCommit(message);
         // A leader's commit index covers all earlier terms' only once it has reached an entry of its own.
         if (ledger.isDoubtful() && log.commit() >= leaderCommit && log.termAt(log.commit()) == ledger.term()) {
             ledger.endDoubt();
@@ -123,7 +141,22 @@ final class Follower {
         return true;
     }
 
+    private void learnCommit(RaftMessage message) {
+        leaderCommit = Math.max(leaderCommit, message.getCommit());
+        log.commitTo(Math.min(leaderCommit, matched));
+    }
+
+    /** An entry shares its bytes with all that came in the same frame, and would keep that in memory too. */
+    private static LogEntry detached(LogEntry entry) {
+        return entry.getCommand().isEmpty()
+                ? entry
+                : entry.toBuilder()
+                        .setCommand(ByteString.copyFrom(entry.getCommand().asReadOnlyByteBuffer()))
+                        .build();
+    }
+
     private void reject(RaftMessage message, RaftMessage.Builder reply) {
+        dropped = false;
         long hint = Math.max(log.base(), log.lastPossibleMatch(message.getIndex(), message.getLogTerm()));
         reply.setRejected(true).setIndex(message.getIndex()).setHint(hint).setLogTerm(log.termAt(hint));
     }

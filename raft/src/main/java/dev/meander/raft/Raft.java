@@ -67,7 +67,20 @@ public final class Raft {
     }
 
     public void step(RaftMessage message) {
-        roles.step(message);
+        step(message, true);
+    }
+
+    /**
+     * Without room, a follower drops the message's entries, and does not ask for them again until it has room. Its leader
+     * takes them for still on their way, so it sends no more than one window.
+     */
+    public void step(RaftMessage message, boolean hasRoom) {
+        roles.step(message, hasRoom);
+    }
+
+    /** Whether it has dropped entries for lack of room, and has yet to ask for them again. */
+    public boolean hasDroppedEntries() {
+        return roles.hasDroppedEntries();
     }
 
     /** Emits everything that is due. A leader's appends leave in parallel with its own write. */
@@ -252,6 +265,11 @@ public final class Raft {
     /** The size of the committed entries after an applied index. */
     public long committedBytesAfter(long index) {
         return log.bytes(index, log.commit());
+    }
+
+    /** The size of the entries that are neither committed nor known to be synced. */
+    public long unsyncedBytes() {
+        return log.bytes(Math.max(log.commit(), ledger.durable()), log.last());
     }
 
     /** The last index that this leader knows to be on a replica's disk. */

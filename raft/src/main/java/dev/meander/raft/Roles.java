@@ -73,12 +73,12 @@ final class Roles {
         }
     }
 
-    void step(RaftMessage message) {
+    void step(RaftMessage message, boolean hasRoom) {
         switch (message.getType()) {
             case PRE_VOTE -> onPreVote(message);
             case VOTE -> onVote(message);
             case PRE_VOTE_REPLY, VOTE_REPLY -> onVoteReply(message);
-            case APPEND, HEARTBEAT -> onLeaderMessage(message);
+            case APPEND, HEARTBEAT -> onLeaderMessage(message, hasRoom);
             case APPEND_REPLY, HEARTBEAT_REPLY -> {
                 if (catchUpTo(message.getTerm()) && leading != null) {
                     leading.onReply(message);
@@ -144,6 +144,10 @@ final class Roles {
         return leading;
     }
 
+    boolean hasDroppedEntries() {
+        return following != null && following.hasDropped();
+    }
+
     long leader() {
         if (leading != null) {
             return self;
@@ -151,7 +155,7 @@ final class Roles {
         return following == null ? 0 : following.leader();
     }
 
-    private void onLeaderMessage(RaftMessage message) {
+    private void onLeaderMessage(RaftMessage message, boolean hasRoom) {
         if (!catchUpTo(message.getTerm())) {
             // A replica whose term ran ahead gets no votes and takes no entries until the leader learns of it.
             if (message.getType() == RaftMessage.Type.HEARTBEAT) {
@@ -173,9 +177,9 @@ final class Roles {
             resetTimer();
         }
         if (message.getType() == RaftMessage.Type.HEARTBEAT) {
-            following.onHeartbeat(message);
+            following.onHeartbeat(message, hasRoom);
         } else {
-            following.onAppend(message);
+            following.onAppend(message, hasRoom);
         }
     }
 

@@ -17,6 +17,7 @@ final class Group {
     final List<RaftMessage> delivered = new ArrayList<>();
     final List<RaftMessage> dropped = new ArrayList<>();
     Predicate<RaftMessage> drop = message -> false;
+    Predicate<RaftMessage> findsRoom = message -> true;
 
     private final List<Replica> replicas = new ArrayList<>();
     private final ArrayDeque<RaftMessage> network = new ArrayDeque<>();
@@ -117,7 +118,7 @@ final class Group {
                     dropped.add(message);
                 } else {
                     delivered.add(message);
-                    raft(message.getTo()).step(message);
+                    raft(message.getTo()).step(message, findsRoom.test(message));
                 }
             }
         }

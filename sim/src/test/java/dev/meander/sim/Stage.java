@@ -34,8 +34,12 @@ final class Stage {
     final Town town;
 
     Stage(long seed, int servers, Map<String, String> settings) {
+        this(seed, servers, new Settings(settings));
+    }
+
+    Stage(long seed, int servers, Settings settings) {
         world = new World(seed, null);
-        cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), new Settings(settings), 3);
+        cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
         cluster.startServers(servers);
         rest();
         client = cluster.addClient(options -> options.withPageBytes(200));

@@ -19,9 +19,16 @@ public final class Settings {
             EnumSet.of(Setting.THREADS, Setting.MEMORY_MB, Setting.SNAPSHOT_MB_PER_S, Setting.WRITES_MAX_PENDING);
 
     private final Map<Setting, Long> values = new EnumMap<>(Setting.class);
+    private final Heap heap;
 
     /** @throws IllegalArgumentException naming an unknown key or a value out of bounds */
     public Settings(Map<String, String> given) {
+        this(given, Heap.OF_THIS_PROCESS);
+    }
+
+    /** For a server that does not have the process to itself. */
+    public Settings(Map<String, String> given, Heap heap) {
+        this.heap = heap;
         given.forEach((key, text) -> {
             Setting setting = Arrays.stream(Setting.values())
                     .filter(known -> known.key.equals(key))
@@ -62,7 +69,16 @@ public final class Settings {
 
     /** The most that ranges may take of the heap. */
     public long memoryBytes() {
-        return Heap.forRanges(get(Setting.MEMORY_MB) << 20);
+        return heap.forRanges(get(Setting.MEMORY_MB) << 20);
+    }
+
+    /** The most of that which logs may take once they are applied. */
+    public long keptLogBytes() {
+        return heap.keptEntries(memoryBytes());
+    }
+
+    public Heap heap() {
+        return heap;
     }
 
     /** Threads for searches beside the loop. By default one core is left to the disk and the collector. */

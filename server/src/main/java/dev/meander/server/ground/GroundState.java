@@ -227,6 +227,19 @@ public final class GroundState implements RangeState {
         return absent.isEmpty();
     }
 
+    /** A patch that leads out of the range is answered with the whole item. */
+    @Override
+    public boolean mayHaveLargeResult(Command command) {
+        for (Change step : command.getSteps().getStepsList()) {
+            if (step.hasPatch()
+                    && step.hasOrigin()
+                    && !span.contains(ItemName.of(step.getName()).groundKey(step.getCell()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isNewcomer(Change step) {
         return newcomers.admits(step) && step.getVersion() > floor;
     }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logs the steps that homes send to a ground range, in one entry a batch, and replies once they are complete, even if they changed nothing.
@@ -49,6 +50,9 @@ public final class StepService {
     private final Map<Long, Gathering> byRange = new HashMap<>();
     private long surveyedNanos = Long.MIN_VALUE / 2;
     private boolean allWritable;
+
+    /** Of the items in results that wait for their entries to be complete. */
+    private long forwardedBytes;
 
     public StepService(Services services, Replicas replicas) {
         this.services = services;
@@ -126,11 +130,9 @@ public final class StepService {
             answer(replica, calls, StepReply.newBuilder());
             return;
         }
-        Runnable lost = () -> refuse(calls, replica.notLeader());
-        Command command = Command.newBuilder().setSteps(all).build();
-        if (!leader.propose(
-                command, result -> answer(replica, calls, (StepReply.Builder) requireNonNull(result)), lost)) {
-            lost.run();
+        Entry entry = new Entry(replica, calls);
+        if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
+            entry.lost();
         }
     }
 
@@ -179,6 +181,51 @@ public final class StepService {
         ClusterMap.Route route = services.map().route(key);
         if (route != null) {
             hints.add(route.hint());
+        }
+    }
+
+    /** Calls that have been proposed together. */
+    private final class Entry implements Leadership.Outcome {
+        private final Replica replica;
+        private final List<Call> calls;
+        private long heldBytes;
+
+        Entry(Replica replica, List<Call> calls) {
+            this.replica = replica;
+            this.calls = calls;
+        }
+
+        /** Items for which there is no room are let go, and their homes repeat the steps. */
+        @Override
+        public void applied(@Nullable Object result) {
+            StepReply.Builder reply = (StepReply.Builder) requireNonNull(result);
+            if (reply.getForwardsCount() == 0) {
+                return;
+            }
+            if (forwardedBytes < services.settings().heap().forwardedItems()) {
+                heldBytes = reply.getForwardsList().stream()
+                        .mapToLong(Change::getSerializedSize)
+                        .sum();
+                forwardedBytes += heldBytes;
+                return;
+            }
+            reply.clearForwards();
+            for (int i = 0; i < reply.getResultsCount(); i++) {
+                if (reply.getResults(i) == StepReply.Result.FORWARD) {
+                    reply.setResults(i, StepReply.Result.NOT_HERE);
+                }
+            }
+        }
+
+        @Override
+        public void accept(@Nullable Object result) {
+            forwardedBytes -= heldBytes;
+            answer(replica, calls, (StepReply.Builder) requireNonNull(result));
+        }
+
+        void lost() {
+            forwardedBytes -= heldBytes;
+            refuse(calls, replica.notLeader());
         }
     }
 }

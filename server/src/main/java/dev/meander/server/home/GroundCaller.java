@@ -46,6 +46,7 @@ final class GroundCaller {
     private final Replicas replicas;
     private final StepService local;
     final WriteRoom room;
+    final Forwarding forwarding;
     private final Map<Long, GroundTarget> targets = new LinkedHashMap<>();
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
@@ -60,6 +61,8 @@ final class GroundCaller {
         this.replicas = replicas;
         this.local = local;
         this.room = room;
+        this.forwarding =
+                new Forwarding(services.map(), services.settings().heap().forwardedItems(), this::route);
     }
 
     /**
@@ -113,7 +116,7 @@ final class GroundCaller {
     }
 
     void send(Key key, Change change, Sender sender) {
-        route(new Step(key, change, sender, services.loop().nanos()));
+        forwarding.send(new Step(key, change, sender, services.loop().nanos()));
     }
 
     boolean isCatchingUp() {
@@ -126,6 +129,7 @@ final class GroundCaller {
     }
 
     void tick(long nowNanos) {
+        forwarding.tick();
         targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
         allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
         links.values().removeIf(link -> link.isForgotten(nowNanos));

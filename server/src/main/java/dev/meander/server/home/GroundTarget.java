@@ -7,9 +7,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
-import dev.meander.server.ground.StepService;
 import dev.meander.server.home.GroundCaller.Step;
-import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
@@ -262,10 +260,9 @@ final class GroundTarget {
             Step step = call.steps.get(i);
             admission.finished(1, step.beganNanos(), now);
             if (reply.getResults(i) == StepReply.Result.NOT_HERE) {
-                caller.route(step);
+                caller.forwarding.send(step);
             } else if (reply.getResults(i) == StepReply.Result.FORWARD) {
-                Change next = reply.getForwards(forwards++);
-                caller.route(new Step(StepService.keyOf(next), next, step.sender(), step.beganNanos()));
+                caller.forwarding.forward(step, reply.getForwards(forwards++));
             } else if (step.sender().isWaiting()) {
                 step.sender().stepped(reply.getResults(i), reply.getFloor());
             }

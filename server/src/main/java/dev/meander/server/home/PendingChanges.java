@@ -2,6 +2,7 @@ package dev.meander.server.home;
 
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.HomeState.Pending;
+import dev.meander.wire.Change;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class PendingChanges {
     private static final int LEAST_ROOM = 16;
 
+    /** The objects of one change. */
+    private static final int OVERHEAD_BYTES = 256;
+
     /** One that is done leaves its version, and a null. */
     private long[] versions = new long[LEAST_ROOM];
 
     private @Nullable Pending[] changes = new Pending[LEAST_ROOM];
     private int first;
     private int end;
+    private long bytes;
     /** The row of a deleted item may be swept away while its change is pending, so these are also kept by name. */
     private final Map<ItemName, Pending> deletes = new HashMap<>();
 
@@ -33,6 +38,7 @@ final class PendingChanges {
         }
         versions[end] = pending.change.getVersion();
         changes[end++] = pending;
+        bytes += bytesOf(pending);
         if (pending.change.getDeleted()) {
             deletes.put(pending.name, pending);
         }
@@ -46,6 +52,7 @@ final class PendingChanges {
             return null;
         }
         changes[at] = null;
+        bytes -= bytesOf(removed);
         while (first < end && changes[first] == null) {
             first++;
         }
@@ -74,6 +81,18 @@ final class PendingChanges {
     /** {@link Long#MAX_VALUE} if there is none. */
     long lowestVersion() {
         return first == end ? Long.MAX_VALUE : versions[first];
+    }
+
+    long memoryBytes() {
+        return bytes;
+    }
+
+    private static long bytesOf(Pending pending) {
+        Change change = pending.change;
+        return OVERHEAD_BYTES
+                + change.getName().size()
+                + change.getValue().size()
+                + change.getAttributes().size();
     }
 
     /** A copy, in order of version. */

@@ -7,24 +7,33 @@ import dev.meander.server.config.Heap;
  * that ranges in trouble leave room for the others.
  */
 final class WriteRoom {
-    private static final long MAX_BYTES = Heap.share(128 << 20, 16);
     /** The objects that follow one write. */
     private static final int OVERHEAD_BYTES = 512;
 
     private final long maxWrites;
+    private final long maxBytes;
+    private final long maxPendingBytes;
     private long writes;
     private long bytes;
+    private long pendingBytes;
 
-    WriteRoom(long maxWrites) {
+    WriteRoom(long maxWrites, Heap heap) {
+        this.maxBytes = heap.writesInProgress();
+        this.maxPendingBytes = heap.pendingChanges();
         this.maxWrites = maxWrites;
     }
 
+    /** Of all homes on this server. A logged change stays until the ground follows it, even if its write has been answered. */
+    void setPendingBytes(long pendingBytes) {
+        this.pendingBytes = pendingBytes;
+    }
+
     boolean isFull() {
-        return writes >= maxWrites || bytes >= MAX_BYTES;
+        return writes >= maxWrites || bytes >= maxBytes || pendingBytes >= maxPendingBytes;
     }
 
     boolean isHalfFull() {
-        return 2 * writes > maxWrites || 2 * bytes > MAX_BYTES;
+        return 2 * writes > maxWrites || 2 * bytes > maxBytes;
     }
 
     void enter(int writeBytes) {

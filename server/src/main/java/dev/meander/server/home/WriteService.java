@@ -49,7 +49,9 @@ public final class WriteService {
         this.reads = reads;
         this.services = services;
         this.replicas = replicas;
-        this.room = new WriteRoom(services.settings().get(Setting.WRITES_MAX_PENDING));
+        this.room = new WriteRoom(
+                services.settings().get(Setting.WRITES_MAX_PENDING),
+                services.settings().heap());
         this.ground = new GroundCaller(services, replicas, steps, room);
     }
 
@@ -87,7 +89,9 @@ public final class WriteService {
                 leader.end();
             }
         }
+        long pendingBytes = 0;
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
+            pendingBytes += home.state().pendingBytes();
             reads.patrolTombstones(home);
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
@@ -95,6 +99,7 @@ public final class WriteService {
                 leader.expire(Math.ceilDiv(MAX_EXPIRING, leaders.size()));
             }
         }
+        room.setPendingBytes(pendingBytes);
         ground.tick(nowNanos);
     }
 

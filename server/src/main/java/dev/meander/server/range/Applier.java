@@ -17,6 +17,9 @@ final class Applier {
     /** Of one range's entries in one parallel run, during which the loop does nothing else. */
     private static final long MAX_JOB_BYTES = 64 << 10;
 
+    /** Of the rows that one thread changes in such a run. A patch of a few bytes changes a whole row. */
+    private static final long MAX_CHANGED_BYTES = 1 << 20;
+
     private final Replica replica;
     private final ReplicaHost host;
     private final ReplicaHost.Store store;
@@ -141,7 +144,9 @@ final class Applier {
             for (long index = applied + 1; index <= raft.commit() && bytes < MAX_JOB_BYTES; index++) {
                 LogEntry entry = raft.entry(index);
                 Command command = commandAt(index);
-                if (!command.hasSteps() && !command.hasHome()) {
+                if ((!command.hasSteps() && !command.hasHome())
+                        || changes.bytes() > MAX_CHANGED_BYTES
+                        || replica.state().mayHaveLargeResult(command)) {
                     return;
                 }
                 results.add(applyToRows(command, changes));

@@ -10,7 +10,6 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Services;
-import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import dev.meander.server.lease.LeaseGrantor;
 import dev.meander.server.reconfig.RangeMerge;
@@ -38,12 +37,17 @@ import org.slf4j.LoggerFactory;
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-    private static final long MAX_UNAPPLIED_BYTES = Heap.share(32 << 20, 64);
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
 
     /** Some 40,000 notes. */
     private static final long MAX_MERGED_NOTE_BYTES = 4 << 20;
+
+    /** Takes the result of a proposal that is complete. */
+    public interface Outcome extends Consumer<@Nullable Object> {
+        /** Sees the result as soon as there is one, which may be long before. */
+        void applied(@Nullable Object result);
+    }
 
     private static final class Proposal {
         final long index;
@@ -124,7 +128,7 @@ public final class Leadership {
         if (raft.transferring() || !raft.hasQuorum() || freeze.isOn() || replica.isQuarantined()) {
             return replica.notLeader();
         }
-        if (unappliedBytes > MAX_UNAPPLIED_BYTES) {
+        if (!replica.account.mayPropose(unappliedBytes)) {
             return refusal(Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress");
         }
         return null;
@@ -148,6 +152,7 @@ public final class Leadership {
         if (index != 0) {
             unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
             unappliedBytes += command.getSerializedSize();
+            replica.account.addProposed(command.getSerializedSize());
             batcher.proposed();
             replica.wake();
         }
@@ -343,6 +348,7 @@ public final class Leadership {
         long complete = grantor.complete();
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
+            release(proposal);
             batcher.completed(nowNanos - proposal.nanos);
             proposal.complete.accept(proposal.result);
         }
@@ -411,16 +417,25 @@ public final class Leadership {
             Proposal proposal = unapplied.remove();
             unappliedBytes -= proposal.command.getSerializedSize();
             proposal.result = result;
+            if (proposal.complete instanceof Outcome outcome) {
+                outcome.applied(result);
+            }
             incomplete.add(proposal);
         }
     }
 
     void end() {
         batcher.lost(incomplete.size() + unapplied.size());
+        incomplete.forEach(this::release);
+        unapplied.forEach(this::release);
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());
         freeze.release();
+    }
+
+    private void release(Proposal proposal) {
+        replica.account.addProposed(-proposal.command.getSerializedSize());
     }
 
     private boolean majorityHasRoom() {

@@ -4,7 +4,6 @@ import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
-import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,20 +13,26 @@ import java.util.function.LongConsumer;
 /** Decides how much log a leader keeps in memory for replicas that lag, and sends a snapshot to those past that. */
 final class LogKeeper {
     private static final long PIN_NANOS = 60_000_000_000L;
-    private static final long MAX_PINNED_BYTES = Heap.share(128 << 20, 16);
 
     private record Pin(long index, long endNanos) {}
 
     private final Member replica;
     private final Services services;
+    private final LogRoom.Account account;
     private final BooleanSupplier hasRoom;
     private final LongConsumer sendSnapshot;
 
     private final Map<Long, Pin> pins = new HashMap<>();
 
-    LogKeeper(Member replica, Services services, BooleanSupplier hasRoom, LongConsumer sendSnapshot) {
+    LogKeeper(
+            Member replica,
+            Services services,
+            LogRoom.Account account,
+            BooleanSupplier hasRoom,
+            LongConsumer sendSnapshot) {
         this.replica = replica;
         this.services = services;
+        this.account = account;
         this.hasRoom = hasRoom;
         this.sendSnapshot = sendSnapshot;
     }
@@ -40,6 +45,7 @@ final class LogKeeper {
     void tick(long nowNanos) {
         Raft raft = replica.raft();
         boolean roomy = raft.logBytes() <= services.settings().get(Setting.LOG_KEEP_BYTES) && hasRoom.getAsBoolean();
+        long most = services.settings().heap().keptEntriesOfOneRange();
         pins.keySet().retainAll(Wire.replicas(raft.members()));
         long dropTo = replica.applied();
         for (long member : Wire.replicas(raft.members())) {
@@ -50,14 +56,15 @@ final class LogKeeper {
             long match = raft.match(member);
             if (pin != null && (match >= replica.applied() || nowNanos > pin.endNanos)) {
                 pins.remove(member);
-            } else if (pin != null && raft.logBytes() < MAX_PINNED_BYTES) {
+            } else if (pin != null && raft.logBytes() < most && account.mayKeepAfter(Math.max(match, pin.index))) {
                 dropTo = Math.min(dropTo, Math.max(match, pin.index));
             }
             if (raft.needsSnapshot(member)) {
                 if (raft.isActive(member)) {
                     sendSnapshot.accept(member);
                 }
-            } else if (roomy || (raft.isActive(member) && raft.logBytes() < MAX_PINNED_BYTES / 2)) {
+            } else if ((roomy || (raft.isActive(member) && raft.logBytes() < most / 2))
+                    && account.mayKeepAfter(match)) {
                 dropTo = Math.min(dropTo, match);
             }
         }

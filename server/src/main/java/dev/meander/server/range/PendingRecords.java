@@ -91,7 +91,7 @@ final class PendingRecords {
                 .setRange(RangeDescriptor.newBuilder().setId(range))
                 .setMeta(RangeMeta.newBuilder().addPending(change))
                 .build();
-        changes.putRecord(nextId, part.toByteArray());
+        changes.putRecord(nextId, part);
         return nextId--;
     }
 }

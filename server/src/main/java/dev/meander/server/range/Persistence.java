@@ -34,8 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Persistence implements ReplicaHost.Store {
     private static final Logger LOG = LoggerFactory.getLogger(Persistence.class);
-    private static final long EARLY_CHECKPOINT_BYTES = Heap.share(16 << 20, 64);
-    private static final long BACKLOG_BYTES = Heap.share(96 << 20, 16);
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
 
     private record Waiter(long number, Runnable task) {}
@@ -46,6 +44,7 @@ public final class Persistence implements ReplicaHost.Store {
     private final Runnable flushSoon;
 
     private final Disk disk;
+    private final Heap heap;
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
 
@@ -66,6 +65,11 @@ public final class Persistence implements ReplicaHost.Store {
     private int checkpointsInFlight;
     private long bytesInFlight;
 
+    // Running totals of the bytes that have been logged, and of those that are synced and retired.
+    private long loggedBytes;
+    private long syncedBytes;
+    private long retiredBytes;
+
     /** The {@link Changes#number} of the last checkpoint that is durable. */
     private volatile long durable;
 
@@ -84,6 +88,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.flushSoon = flushSoon;
 
         this.disk = disk;
+        this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
         changes.setNumber(1);
     }
@@ -144,7 +149,12 @@ public final class Persistence implements ReplicaHost.Store {
 
     @Override
     public boolean isBacklogged() {
-        return changes.bytes() + bytesInFlight > BACKLOG_BYTES;
+        return changes.bytes() + bytesInFlight > heap.changedRows();
+    }
+
+    /** While true, no entries are to be logged: more would not fit in memory, now or at the next start. */
+    boolean isLogBehind() {
+        return loggedBytes - syncedBytes > heap.unsyncedLog() || loggedBytes - retiredBytes > heap.unretiredLog();
     }
 
     @Override
@@ -168,6 +178,7 @@ public final class Persistence implements ReplicaHost.Store {
         batch.addRecords(LogBatch.Record.newBuilder().setRange(replica.id()).setChange(change));
         onSynced.add(synced);
         batchBytes += change.getSerializedSize();
+        loggedBytes += change.getSerializedSize();
         if (batchBytes > MAX_LOG_BATCH_BYTES) {
             flushLog();
         }
@@ -185,7 +196,11 @@ public final class Persistence implements ReplicaHost.Store {
             services.counters().count(LOG_BATCHES);
             rollback.addSightings(batch);
             batch.setVersion(services.version().current());
-            disk.append(batch.build().toByteArray(), () -> callbacks.forEach(Runnable::run));
+            long logged = loggedBytes;
+            disk.append(batch.build().toByteArray(), () -> {
+                syncedBytes = logged;
+                callbacks.forEach(Runnable::run);
+            });
             batch = LogBatch.newBuilder();
             onSynced = new ArrayList<>();
             batchBytes = 0;
@@ -242,7 +257,9 @@ public final class Persistence implements ReplicaHost.Store {
             LOG.warn(full ? "the disk is full: writes are refused until there is room" : "the disk has room again");
         }
         boolean due = nowNanos - checkpointNanos >= services.settings().nanos(Setting.CHECKPOINT_MS);
-        if (checkpointsInFlight == 0 && (due || changes.bytes() > EARLY_CHECKPOINT_BYTES)) {
+        boolean large =
+                changes.bytes() > heap.earlyCheckpoint() || loggedBytes - retiredBytes > heap.unretiredLog() / 4;
+        if (checkpointsInFlight == 0 && (due || large)) {
             checkpoint();
         }
     }
@@ -256,9 +273,7 @@ public final class Persistence implements ReplicaHost.Store {
             if (replica.status != Replica.Status.REMOVED) {
                 RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
-                changes.putRecord(
-                        replica.id(),
-                        pending.withoutOld(replica.record(), changes).toByteArray());
+                changes.putRecord(replica.id(), pending.withoutOld(replica.record(), changes));
                 long index = replica.applied();
                 callbacks.add(replica.state().checkpointed());
                 callbacks.add(() -> saved(replica, range, index));
@@ -274,6 +289,7 @@ public final class Persistence implements ReplicaHost.Store {
         callbacks.addAll(onDurable);
         onDurable = new ArrayList<>();
         long bytes = changes.bytes();
+        long logged = loggedBytes;
         Changes written = changes;
         changes = new Changes();
         if (bytes == 0 && callbacks.isEmpty() && waiters.isEmpty()) {
@@ -290,6 +306,7 @@ public final class Persistence implements ReplicaHost.Store {
             changes.reuse(written);
             checkpointsInFlight--;
             bytesInFlight -= bytes;
+            retiredBytes = logged;
             durable = written.number();
             callbacks.forEach(Runnable::run);
             serveWaiters();

@@ -138,6 +138,16 @@ public interface RangeState {
     @Nullable
     Object apply(Command command, Changes changes);
 
+    /** Whether the result of applying the command may be far larger than the command. */
+    default boolean mayHaveLargeResult(Command command) {
+        return false;
+    }
+
+    /** The memory of changes that it holds until other ranges have followed them. No eviction frees it. */
+    default long pendingBytes() {
+        return 0;
+    }
+
     /** The memory that its notes take, all of which a split has to copy. */
     default long noteBytes() {
         return 0;

@@ -62,6 +62,7 @@ public final class Replica implements Member {
     final Quiescence quiescence;
     final LeaseHolder lease;
     final LogKeeper logKeeper;
+    final LogRoom.Account account;
 
     private RangeDescriptor descriptor;
     private Span span;
@@ -107,14 +108,15 @@ public final class Replica implements Member {
                 descriptor.getMembers(),
                 cadence.election(),
                 services.loop().random());
+        this.account = parts.logRoom().open(raft, kind == RangeKind.CONTROL);
         Loop loop = services.loop();
         this.quiescence = new Quiescence(this, cadence, peers::view, loop::nanos);
         this.lease = new LeaseHolder(this, quiescence, new LeaseOwner(), cadence, loop::nanos, loop.random());
         this.applier = new Applier(this, parts, record.getRaft().getBaseIndex());
         this.outlet = new Outlet(this, parts);
         this.role = new Role(this, parts);
-        this.logKeeper =
-                new LogKeeper(this, services, memory::hasRoomForLogs, member -> host.sendSnapshot(this, member));
+        this.logKeeper = new LogKeeper(
+                this, services, account, memory::hasRoomForLogs, member -> host.sendSnapshot(this, member));
     }
 
     public long id() {
@@ -333,7 +335,9 @@ public final class Replica implements Member {
             // It could serve nothing until its rows are in. The leader asks again each tick, and then keeps the range.
             return;
         }
-        raft.step(message);
+        settleAccount();
+        raft.step(message, account.admits(message));
+        settleAccount();
         quiescence.received(message, peers.ticks());
         outlet.received(message);
         if (message.getFrom() == raft.leader()) {
@@ -355,13 +359,15 @@ public final class Replica implements Member {
             settled &= lease.tick(nowNanos, peers.ticks());
         }
         leadership().ifPresent(leader -> leader.tick(nowNanos));
-        long dropTo = Math.min(applied(), leaderLogBase);
+        settleAccount();
+        long dropTo = account.mayKeepAfter(leaderLogBase) ? Math.min(applied(), leaderLogBase) : applied();
         if (raft.isLeader()) {
             // Also before it has committed in its term: the majority for that may need a snapshot first.
             logKeeper.tick(nowNanos);
         } else if (dropTo > raft.baseIndex()) {
             raft.compact(dropTo);
         }
+        settleAccount();
         for (int i = idle ? cadence.turn() : 1; i > 0; i--) {
             state.tidy(store.changes());
         }
@@ -380,6 +386,7 @@ public final class Replica implements Member {
         quiescence.follow();
         role.follow(now);
         applier.applyCommitted(now);
+        settleAccount();
         if (status != Status.ACTIVE) {
             return;
         }
@@ -390,6 +397,14 @@ public final class Replica implements Member {
             lease.progressed();
         }
         outlet.flush();
+    }
+
+    private void settleAccount() {
+        if (status == Status.REMOVED) {
+            account.close();
+        } else {
+            account.settle(applied(), isQuarantined() || status == Status.SEALED || status == Status.UNCONFIRMED);
+        }
     }
 
     void describe(RangeDescriptor next) {
@@ -436,6 +451,7 @@ public final class Replica implements Member {
                 describe(record.getRange());
             }
         });
+        settleAccount();
     }
 
     /** Until this process ends, it neither votes, logs, applies nor answers. */
@@ -454,6 +470,7 @@ public final class Replica implements Member {
     void resign() {
         quiescence.cut();
         role.resign();
+        settleAccount();
     }
 
     private final class LeaseOwner implements LeaseHolder.Owner {

@@ -18,6 +18,7 @@ interface ReplicaHost {
             Quarantine quarantine,
             ProposalBatcher batcher,
             Syncs syncs,
+            LogRoom logRoom,
             ReplicaScheduler scheduler,
             Store store,
             Memory memory,

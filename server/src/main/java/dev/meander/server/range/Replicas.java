@@ -52,6 +52,7 @@ public final class Replicas {
     private final ReplicaScheduler scheduler;
     public final ProposalBatcher batcher;
     private final Persistence persistence;
+    private final LogRoom logRoom;
     public final RollbackDetector rollback;
     private final Peers peers;
     private final Residency residency;
@@ -91,12 +92,23 @@ public final class Replicas {
                 services.loop().nanos());
         this.table = new ReplicaTable(services, saved.removed());
         this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
+        this.logRoom = new LogRoom(services.settings(), persistence::isLogBehind);
         this.peers = new Peers(services, cadence, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
         this.strain = new Strain(services, table, peers, residency::isImporting);
         this.snapshotSender = new SnapshotSender(services, persistence);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
-                services, cadence, peers, quarantine, batcher, syncs, scheduler, persistence, residency, new Host());
+                services,
+                cadence,
+                peers,
+                quarantine,
+                batcher,
+                syncs,
+                logRoom,
+                scheduler,
+                persistence,
+                residency,
+                new Host());
         this.lifecycle = new Lifecycle(
                 parts,
                 table,
@@ -271,6 +283,7 @@ public final class Replicas {
         strain.tick(now);
         rollback.tick(now);
         syncs.tick();
+        logRoom.tick();
         boolean all = !peers.tick(now) || turn;
         if (all || stirring) {
             stirring = false;

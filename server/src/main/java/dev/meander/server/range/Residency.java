@@ -236,6 +236,7 @@ final class Residency implements ReplicaHost.Memory {
         logBytes = 0;
         homeBytes = 0;
         long wholeBytes = 0;
+        long pendingBytes = 0;
         for (Replica replica : table.all()) {
             wholeBytes += replica.state().resident()
                     ? replica.state().memoryBytes()
@@ -243,9 +244,10 @@ final class Residency implements ReplicaHost.Memory {
             used += replica.state().memoryBytes();
             homeBytes += replica.kind() == RangeKind.HOME ? replica.state().memoryBytes() : 0;
             logBytes += replica.raft().logBytes();
+            pendingBytes += replica.state().pendingBytes();
         }
-        // Logs shrink only once they are applied or a snapshot is sent, so they must not take the room for that.
-        used += Math.min(logBytes, rowBudget / 2);
+        // These shrink only once entries are applied or a snapshot is sent, so they must not take the room for that.
+        used += Math.min(logBytes + pendingBytes, rowBudget / 2);
         allFit = wholeBytes + logBytes < rowBudget * ALL_FIT_IN;
         makeRoom(0);
         startReads();

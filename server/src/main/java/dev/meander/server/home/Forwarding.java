@@ -1,0 +1,184 @@
+package dev.meander.server.home;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Protos;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.home.GroundCaller.Step;
+import dev.meander.wire.Change;
+import dev.meander.wire.StepReply;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Bounds the items that this server's homes carry from one ground range to another. A patch is a few bytes, but one that
+ * leads out of its range comes back as the whole item, whose size only the ground knows.
+ *
+ * <p>Such a step waits here until there is room for an item like the last ones. If what comes back does not fit after all,
+ * it is dropped and the step waits again: its origin has changed nothing. The second half of the room is only for moves
+ * between ranges that have little of it, so that a range in trouble leaves room for the others.
+ */
+final class Forwarding {
+    private static final int LITTLE_ONE_IN = 16;
+
+    private final ClusterMap map;
+    private final long maxBytes;
+    private final Consumer<Step> route;
+    private final ArrayDeque<Move> waiting = new ArrayDeque<>();
+    private final Set<Move> underWay = new LinkedHashSet<>();
+    private final Map<Long, Long> bytesByRange = new HashMap<>();
+    private long bytes;
+
+    /** Follows the size of the items up at once, and down slowly. */
+    private long usualBytes;
+
+    Forwarding(ClusterMap map, long maxBytes, Consumer<Step> route) {
+        this.map = map;
+        this.maxBytes = maxBytes;
+        this.route = route;
+    }
+
+    /** Routes any step, new or to be repeated, as soon as there is room for what it may bring back. */
+    void send(Step step) {
+        Change change = step.change();
+        if (!change.hasPatch() || !change.hasOrigin()) {
+            route.accept(step);
+            return;
+        }
+        Move move = step.sender() instanceof Move again ? again : new Move(step);
+        move.release();
+        move.locate();
+        if (move.from == move.to && move.from != 0) {
+            route.accept(move.patch);
+        } else if (move.fits()) {
+            move.begin();
+        } else {
+            waiting.add(move);
+        }
+        proceed();
+    }
+
+    /** The step's origin has answered with the one that is to go on in its place. */
+    void forward(Step step, Change next) {
+        // The map may not have known that the patch leads out of its range.
+        Move move = step.sender() instanceof Move known ? known : new Move(step);
+        move.release();
+        move.locate();
+        move.itemBytes = next.getSerializedSize();
+        usualBytes = Math.max(move.itemBytes, usualBytes - usualBytes / 8);
+        if (move.itemBytes <= move.charged || move.fits()) {
+            move.charge();
+            // It shares its bytes with the whole reply.
+            Change own = Protos.parse(Change.parser(), next.toByteArray());
+            route.accept(new Step(StepService.keyOf(own), own, move, step.beganNanos()));
+        } else {
+            waiting.addFirst(move);
+        }
+        proceed();
+    }
+
+    void tick() {
+        underWay.stream().filter(move -> !move.isWaiting()).toList().forEach(Move::release);
+        List<Move> all = List.copyOf(waiting);
+        waiting.clear();
+        for (Move move : all) {
+            if (move.isWaiting() && move.fits()) {
+                move.begin();
+            } else if (move.isWaiting()) {
+                waiting.add(move);
+            }
+        }
+    }
+
+    private void proceed() {
+        while (!waiting.isEmpty() && waiting.element().fits()) {
+            Move move = waiting.remove();
+            if (move.isWaiting()) {
+                move.begin();
+            }
+        }
+    }
+
+    private long rangeOf(Key key) {
+        ClusterMap.Route owner = map.route(key);
+        return owner == null ? 0 : owner.range().getId();
+    }
+
+    private boolean hasLittle(long range) {
+        return bytesByRange.getOrDefault(range, 0L) < maxBytes / LITTLE_ONE_IN;
+    }
+
+    private void add(long range, long more) {
+        bytesByRange.merge(range, more, (old, added) -> old + added == 0 ? null : old + added);
+    }
+
+    /** One patch, from when it is sent to its origin until the item has arrived. */
+    private final class Move implements GroundCaller.Sender {
+        final Step patch;
+        long from;
+        long to;
+
+        /** 0 until the origin has sent the item. */
+        long itemBytes;
+
+        /** What it takes of the room while it is under way, or took when it last was. */
+        long charged;
+
+        Move(Step patch) {
+            this.patch = patch;
+        }
+
+        void locate() {
+            from = rangeOf(patch.key());
+            to = rangeOf(ItemName.of(patch.change().getName())
+                    .groundKey(patch.change().getCell()));
+        }
+
+        boolean fits() {
+            return bytes < maxBytes / 2 || (bytes < maxBytes && hasLittle(from) && hasLittle(to));
+        }
+
+        void begin() {
+            charge();
+            route.accept(new Step(patch.key(), patch.change(), this, patch.beganNanos()));
+        }
+
+        void charge() {
+            charged = itemBytes > 0
+                    ? itemBytes
+                    : Math.max(usualBytes, patch.change().getSerializedSize());
+            underWay.add(this);
+            count(charged);
+        }
+
+        void release() {
+            if (underWay.remove(this)) {
+                count(-charged);
+            }
+        }
+
+        private void count(long more) {
+            bytes += more;
+            add(from, more);
+            add(to, more);
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return patch.sender().isWaiting();
+        }
+
+        @Override
+        public void stepped(StepReply.Result result, long floor) {
+            release();
+            patch.sender().stepped(result, floor);
+            proceed();
+        }
+    }
+}
