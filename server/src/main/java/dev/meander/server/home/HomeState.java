@@ -617,6 +617,11 @@ public final class HomeState implements RangeState {
     }
 
     @Override
+    public long pendingBytes() {
+        return pending.memoryBytes();
+    }
+
+    @Override
     public RangeState splitOff(Key from, Changes changes) {
         HomeRows moved = rows.splitOff(from);
         long[] totals = moved.table().count();
