@@ -16,6 +16,7 @@ import java.util.List;
  * @param maxAnswerBytes memory for the answers being gathered, all together; streams and counts need none
  * @param hedging whether a slow search also asks another replica
  * @param threads the most threads that a {@link MeanderClient} starts, as its load grows
+ * @param cluster the id of the only cluster that it may use, or 0 for the one that most of the servers are in
  */
 public record ClientOptions(
         List<String> servers,
@@ -25,7 +26,8 @@ public record ClientOptions(
         int pageBytes,
         long maxAnswerBytes,
         boolean hedging,
-        int threads) {
+        int threads,
+        long cluster) {
     private static final int MAX_THREADS = 256;
 
     public ClientOptions {
@@ -47,6 +49,19 @@ public record ClientOptions(
         if (threads < 1 || threads > MAX_THREADS) {
             throw Checks.invalid("threads must be from 1 to " + MAX_THREADS + ", not " + threads);
         }
+    }
+
+    /** For the cluster that most of the servers are in. */
+    public ClientOptions(
+            List<String> servers,
+            Duration timeout,
+            int maxReads,
+            int maxWrites,
+            int pageBytes,
+            long maxAnswerBytes,
+            boolean hedging,
+            int threads) {
+        this(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, 0);
     }
 
     /** With threads for up to three quarters of the cores. */
@@ -86,30 +101,42 @@ public record ClientOptions(
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 
     public ClientOptions withMaxReads(int maxReads) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 
     public ClientOptions withMaxWrites(int maxWrites) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 
     public ClientOptions withPageBytes(int pageBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 
     public ClientOptions withMaxAnswerBytes(long maxAnswerBytes) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 
     public ClientOptions withHedging(boolean hedging) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 
     public ClientOptions withThreads(int threads) {
-        return new ClientOptions(servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads);
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
+    }
+
+    public ClientOptions withCluster(long cluster) {
+        return new ClientOptions(
+                servers, timeout, maxReads, maxWrites, pageBytes, maxAnswerBytes, hedging, threads, cluster);
     }
 }

@@ -84,6 +84,7 @@ final class FakeServer {
         return reply == null
                 ? null
                 : reply.setCall(request.getCall())
+                        .setCluster(1)
                         .setClock(cluster.clockMicros())
                         .setClockId(id + 1)
                         .setNanos(cluster.loop.nanos() + cluster.missedNanos)

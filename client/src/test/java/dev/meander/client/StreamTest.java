@@ -20,6 +20,7 @@ import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,7 +132,7 @@ class StreamTest {
     @Test
     void theNamesOfALargeReplyAreRememberedInSlicesWithOtherWorkBetween() {
         Scope scope = new Scope(
-                new Cluster(cluster.loop, cluster, List.of("n:1"), new Stamps(cluster.loop)),
+                new Cluster(cluster.loop, cluster, List.of("n:1"), new AtomicLong(), new Stamps(cluster.loop)),
                 ClientOptions.of("n:1"),
                 new Scope.Group(new Usage()),
                 Long.MAX_VALUE,

@@ -46,9 +46,9 @@ public final class ClusterOptions {
         if (!given() || (dir != null && !join.isEmpty())) {
             throw new IllegalArgumentException("name the cluster with either --cluster DIR or --join HOST:PORT,...");
         }
-        List<String> servers = local().map(LocalCluster::addresses).orElse(join);
-        ClientOptions options =
-                servers.isEmpty() ? ClientOptions.of(System.getenv("MEANDER_JOIN")) : ClientOptions.of(servers);
+        ClientOptions options = local().map(LocalCluster::clientOptions)
+                .orElseGet(() ->
+                        join.isEmpty() ? ClientOptions.of(System.getenv("MEANDER_JOIN")) : ClientOptions.of(join));
         return options.withTimeout(Duration.ofMillis((long) (timeoutSeconds * 1000)));
     }
 

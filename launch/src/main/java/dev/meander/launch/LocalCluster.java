@@ -1,13 +1,19 @@
 package dev.meander.launch;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -223,7 +229,32 @@ public final class LocalCluster {
 
     /** A new client, which the caller closes. */
     public MeanderClient connect() {
-        return MeanderClient.connect(ClientOptions.of(addresses()));
+        return MeanderClient.connect(clientOptions());
+    }
+
+    /**
+     * For a client of this cluster and no other, though another may have its ports while it is stopped. If its folders
+     * do not name it, because it is new or of an old release, only the servers that run can be trusted.
+     *
+     * @throws MeanderException if none does
+     */
+    public ClientOptions clientOptions() {
+        ClusterFile file = read();
+        Multiset<Long> named = LinkedHashMultiset.create();
+        file.names().forEach(name -> named.add(JoinedFile.cluster(dir.resolve(name))));
+        named.setCount(0L, 0);
+        if (!named.isEmpty()) {
+            return ClientOptions.of(file.addresses())
+                    .withCluster(Collections.max(named.elementSet(), Comparator.comparingInt(named::count)));
+        }
+        List<String> running = file.nodes.stream()
+                .filter(node -> Processes.find(file, node.name).isPresent())
+                .map(node -> node.advertise)
+                .toList();
+        if (running.isEmpty()) {
+            throw new MeanderException(ErrorCode.UNAVAILABLE, "cannot reach the cluster: none of its servers runs");
+        }
+        return ClientOptions.of(running);
     }
 
     private ClusterFile read() {

@@ -93,7 +93,7 @@ final class Processes {
                 "--listen=" + node.listen,
                 "--advertise=" + node.advertise));
         boolean founder = !file.founded && node.name.equals(file.names().getFirst());
-        args.add(founder ? "--init" : "--join=" + String.join(",", file.addresses()));
+        args.addAll(founder ? List.of("--init", "--at-once") : List.of("--join=" + String.join(",", file.addresses())));
         if (node.metrics != null) {
             args.add("--metrics=" + node.metrics);
         }

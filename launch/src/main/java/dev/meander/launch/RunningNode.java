@@ -73,8 +73,8 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         }
     }
 
-    /** False if its life ended before it could listen. */
-    boolean start(NodeConfig config, Path dir) throws IOException {
+    /** False if its life ended before it could listen. See {@link Node#foundIfAlone}. */
+    boolean start(NodeConfig config, Path dir, boolean foundIfAlone) throws IOException {
         try {
             FileDisk opened = openDisk(dir);
             disk = opened;
@@ -88,6 +88,9 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                             return;
                         }
                         fresh.start();
+                        if (foundIfAlone) {
+                            fresh.foundIfAlone();
+                        }
                         probe = new PeerProbe(fresh.host(), runtime);
                         node = fresh;
                     },
@@ -124,6 +127,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                     damage);
             return left;
         }
+    }
+
+    /** Once it has started. */
+    String name() {
+        return requireNonNull(node).host().self().getName();
     }
 
     boolean isStarted() {

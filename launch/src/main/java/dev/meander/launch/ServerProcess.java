@@ -10,6 +10,7 @@ import dev.meander.storage.FileDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -49,8 +50,11 @@ public final class ServerProcess extends Daemon {
             description = "Where servers and clients reach this one. Default: the listen address.")
     private @Nullable String advertise;
 
-    @Option(names = "--name", description = "Unique in the cluster. Default: the advertised address.")
-    private @Nullable String name;
+    @Option(
+            names = "--name",
+            description =
+                    "Unique in the cluster. Default: the name that the folder has, or else the advertised address.")
+    private String name = "";
 
     @Option(names = "--zone", description = "What may fail together. A range has one replica in each of three.")
     private String zone = "";
@@ -65,8 +69,12 @@ public final class ServerProcess extends Daemon {
     @Option(
             names = "--init",
             description =
-                    "Found a cluster, once every server in --join has said that it has none." + " For one server only.")
+                    "Found a cluster, unless a server in --join has one or is called by one. For one server only.")
     private boolean init;
+
+    /** With {@code --init}, for a local cluster, whose folder shows that it is new. */
+    @Option(names = "--at-once", hidden = true)
+    private boolean atOnce;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; give every server the same.")
     private Map<String, String> settings = new LinkedHashMap<>();
@@ -143,21 +151,16 @@ public final class ServerProcess extends Daemon {
             if (stopping) {
                 node.stop();
             }
-            CompletableFuture<Boolean> found =
-                    mayFound ? Founding.decide(dir, others(), node.runtime) : CompletableFuture.completedFuture(false);
-            CompletableFuture.anyOf(found, node.ended).join();
-            if (!node.ended.isDone()) {
-                NodeConfig config = config(found.join());
-                if (node.start(config, dir)) {
-                    log.info(
-                            "{}{}{} with data in {}, {} ms after its start",
-                            config.name(),
-                            Starting.LISTENING,
-                            listen,
-                            dir,
-                            uptime());
-                    awaitCluster(node);
-                }
+            boolean founds = mayFound && !Files.exists(JoinedFile.in(dir));
+            if (!node.ended.isDone() && node.start(config(founds && atOnce), dir, founds && !atOnce)) {
+                log.info(
+                        "{}{}{} with data in {}, {} ms after its start",
+                        node.name(),
+                        Starting.LISTENING,
+                        listen,
+                        dir,
+                        uptime());
+                awaitCluster(node, mayFound && !founds);
             }
             End end = node.ended.join();
             // The founder may have been given no address to join, and any other's may be out of date.
@@ -168,9 +171,17 @@ public final class ServerProcess extends Daemon {
         }
     }
 
-    private void awaitCluster(RunningNode node) throws IOException {
-        if (node.await(running -> running.host().cluster() != 0, "Not in a cluster yet: waiting for one of " + join)) {
-            Founding.markJoined(dir);
+    private void awaitCluster(RunningNode node, boolean initIgnored) {
+        String complaint = "Not in a cluster yet: waiting for one of " + join
+                + (initIgnored ? ". --init founds none, since " + JoinedFile.in(dir) + " shows that there is one" : "");
+        AtomicLong cluster = new AtomicLong();
+        if (node.await(running -> cluster.updateAndGet(_ -> running.savedCluster()) != 0, complaint)) {
+            try {
+                JoinedFile.write(dir, cluster.get());
+            } catch (IOException e) {
+                // A server whose disk is full still answers reads.
+                log.warn("Cannot write {}: {}", JoinedFile.in(dir), Messages.of(e));
+            }
         }
         if (node.await(
                         running -> running.host().confirmed(),
@@ -197,24 +208,11 @@ public final class ServerProcess extends Daemon {
     }
 
     private NodeConfig config(boolean found) {
-        return new NodeConfig(
-                Objects.requireNonNullElse(name, advertised()),
-                zone,
-                listen,
-                advertised(),
-                join,
-                found,
-                new Settings(settings));
+        return new NodeConfig(name, zone, listen, advertised(), join, found, new Settings(settings));
     }
 
     private String advertised() {
         return Objects.requireNonNullElse(advertise, listen);
-    }
-
-    private List<String> others() {
-        return join.stream()
-                .filter(address -> !address.equals(listen) && !address.equals(advertise))
-                .toList();
     }
 
     private static long uptime() {

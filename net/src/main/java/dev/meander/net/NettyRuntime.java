@@ -181,6 +181,28 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public void resolve(String address, Consumer<List<String>> then) {
+        try {
+            InetSocketAddress named = Sockets.parse(address);
+            if (NetUtil.createByteArrayFromIpAddressString(named.getHostString()) == null) {
+                lookups.execute(() -> {
+                    List<String> found = Sockets.lookUp(named).stream()
+                            .map(each -> NetUtil.toSocketAddressString(
+                                    NetUtil.toAddressString(each.getAddress()), each.getPort()))
+                            .toList();
+                    if (!loop.isShuttingDown()) {
+                        execute(() -> then.accept(found.size() > 1 ? found : List.of(address)));
+                    }
+                });
+                return;
+            }
+        } catch (IllegalArgumentException | RejectedExecutionException e) {
+            // Whoever dials it is told what is wrong.
+        }
+        then.accept(List.of(address));
+    }
+
+    @Override
     public Network forReads() {
         return new Network() {
             @Override

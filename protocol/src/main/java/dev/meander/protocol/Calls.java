@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests and their replies, over one link per address. Every call gets exactly one reply, later, on the loop: the
- * server's, or a failure that is {@code NOT_SENT} or {@code IN_DOUBT} and has no call number.
+ * server's, or a failure that is {@code NOT_SENT} or {@code IN_DOUBT} and has no call number. A server of
+ * another cluster than the one that a request names does nothing with it, so that request counts as not sent.
  */
 public final class Calls {
     private static final long SWEEP_NANOS = 20_000_000;
@@ -41,7 +42,7 @@ public final class Calls {
     /** No call is due before this, which spares going through the thousands that a failure holds up. */
     private long firstDeadlineNanos = Long.MAX_VALUE;
 
-    private record Call(Connection connection, long deadlineNanos, Consumer<Message> onReply) {}
+    private record Call(Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply) {}
 
     public Calls(Loop loop, Network network) {
         this.loop = loop;
@@ -133,7 +134,7 @@ public final class Calls {
             return;
         }
         long deadlineNanos = loop.nanos() + timeoutNanos;
-        calls.put(id, new Call(connection, deadlineNanos, onReply));
+        calls.put(id, new Call(connection, cluster, deadlineNanos, onReply));
         firstDeadlineNanos = Math.min(firstDeadlineNanos, deadlineNanos);
         if (!sweeping) {
             sweeping = true;
@@ -144,6 +145,11 @@ public final class Calls {
     /** Sends a message that wants no reply and may be lost. False if it was dropped here. */
     public boolean send(String address, Message.Builder message) {
         return connection(address).offer(message);
+    }
+
+    /** See {@link Network#resolve}. */
+    public void resolve(String address, Consumer<List<String>> then) {
+        network.resolve(address, then);
     }
 
     /** See {@link Link#quietNanos}. */
@@ -296,9 +302,15 @@ public final class Calls {
                 return;
             }
             Call call = calls.remove(message.getCall());
-            if (call != null) {
-                call.onReply.accept(message);
+            if (call == null) {
+                return;
             }
+            boolean foreign = call.cluster != 0 && message.getCluster() != 0 && message.getCluster() != call.cluster;
+            call.onReply.accept(
+                    foreign
+                            ? Wire.failed(Failure.Code.NOT_SENT, address + ": this server belongs to another cluster")
+                                    .build()
+                            : message);
         }
 
         @Override

@@ -1,11 +1,21 @@
 package dev.meander.protocol;
 
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Makes links. Addresses are {@code host:port}. */
 public interface Network {
     /** Nothing may be sent on the link before it has opened. */
     Link connect(String address, Link.Handler handler);
+
+    /**
+     * Tells the loop, later or at once, an address for each server that a name may stand for, in random order. A name
+     * with only one, or none, is given as it is.
+     */
+    default void resolve(String address, Consumer<List<String>> then) {
+        then.accept(List.of(address));
+    }
 
     /** This network, dialling <em>read links</em>: those carry only queries, fetches and pings. */
     default Network forReads() {

@@ -80,6 +80,7 @@ public final class Node {
     private final DropService drops;
     private final Relay relay;
     private final RecoveryService recovery;
+    private boolean founder;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
@@ -130,15 +131,7 @@ public final class Node {
                 config.settings().queryThreads(),
                 this::serveReadsOn);
         if (host.cluster() == 0 && config.found()) {
-            var _ = host.takeUp(config.versions().newest());
-            host.joined(loop.random().nextLong(1, Long.MAX_VALUE));
-            replicas.found(Span.GROUND, RangeMeta.getDefaultInstance());
-            replicas.found(Span.HOMES, RangeMeta.getDefaultInstance());
-            replicas.found(
-                    Span.CONTROL,
-                    RangeMeta.newBuilder()
-                            .addRoster(host.self().toBuilder().setRevision(1))
-                            .build());
+            found();
         }
         if (host.cluster() == 0 || config.found()) {
             // Nobody may hear of a new id before it is on the disk.
@@ -146,6 +139,16 @@ public final class Node {
         } else {
             tick();
         }
+    }
+
+    /** After {@link #start}: an empty disk founds a cluster if it finds none to join. */
+    public void foundIfAlone() {
+        cluster.foundIfAlone(this::found);
+    }
+
+    /** 0 until its cluster is on the disk. */
+    public long savedCluster() {
+        return host.savedCluster();
     }
 
     /** Hands over leadership and lets read leases run out, so that stopping this server stalls nothing. */
@@ -175,6 +178,24 @@ public final class Node {
         return replicas.overlapping(Span.GROUND);
     }
 
+    private void found() {
+        founder = true;
+        var _ = host.takeUp(config.versions().newest());
+        host.joined(loop.random().nextLong(1, Long.MAX_VALUE));
+        replicas.found(Span.GROUND, RangeMeta.getDefaultInstance());
+        replicas.found(Span.HOMES, RangeMeta.getDefaultInstance());
+        replicas.found(
+                Span.CONTROL,
+                RangeMeta.newBuilder()
+                        .addRoster(host.self().toBuilder().setRevision(1))
+                        .build());
+    }
+
+    /** Nobody may hear of a new cluster before it is on the disk, since a crash until then undoes it. */
+    private long shownCluster() {
+        return founder ? host.savedCluster() : host.cluster();
+    }
+
     private void awaitHandOver(long deadlineNanos, Runnable done) {
         if (loop.nanos() > deadlineNanos || !replicas.isNeeded()) {
             done.run();
@@ -188,13 +209,16 @@ public final class Node {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
+        if (shownCluster() != host.cluster()) {
+            return;
+        }
         queries.tick();
         replicas.tick();
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());
         relay.tick(loop.nanos());
         cluster.tick();
-        reception.setCluster(host.cluster());
+        reception.setCluster(shownCluster());
         reception.setWhyNoReads(replicas.rollback.isStuck() ? replicas.whyStuck() : null);
     }
 
@@ -213,7 +237,10 @@ public final class Node {
     }
 
     private void receive(Link link, Message message) {
-        reception.setCluster(host.cluster());
+        reception.setCluster(shownCluster());
+        if (shownCluster() == 0 && cluster.hearAsOutsider(link, message)) {
+            return;
+        }
         Caller reply = reception.admit(link, message);
         if (reply == null) {
             return;

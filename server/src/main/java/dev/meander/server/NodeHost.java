@@ -38,6 +38,8 @@ final class NodeHost implements Host {
     private final Relay relay;
     private final Node.Owner owner;
     private final CatchUp catchUp;
+    private final String name;
+    private long savedCluster;
 
     NodeHost(
             NodeConfig config,
@@ -53,6 +55,14 @@ final class NodeHost implements Host {
         this.relay = relay;
         this.owner = owner;
         this.catchUp = new CatchUp(services, replicas);
+        this.savedCluster = replicas.persistence().cluster();
+        Server listed = services.map().server(services.node());
+        this.name = !config.name().isEmpty() ? config.name() : listed == null ? config.advertise() : listed.getName();
+    }
+
+    /** 0 until its cluster is on the disk. */
+    long savedCluster() {
+        return savedCluster;
     }
 
     @Override
@@ -84,7 +94,7 @@ final class NodeHost implements Host {
     public Server self() {
         return Server.newBuilder()
                 .setId(services.node())
-                .setName(config.name())
+                .setName(name)
                 .setZone(config.zone())
                 .setAddress(config.advertise())
                 .build();
@@ -100,7 +110,7 @@ final class NodeHost implements Host {
         replicas.persistence().setCluster(cluster);
         services.calls().setCluster(cluster);
         // Until that is saved, a restart would give this server a new id.
-        replicas.persistence().checkpointSoon(() -> {});
+        replicas.persistence().checkpointSoon(() -> savedCluster = cluster);
     }
 
     @Override

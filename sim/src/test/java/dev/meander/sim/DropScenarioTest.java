@@ -77,11 +77,16 @@ class DropScenarioTest {
         List<Machine> machines = stage.cluster.running();
         Point elsewhere = new Point(-33.9, 151.2);
         stage.split(new Key(elsewhere.cell(), 0));
-        for (RangeDescriptor range : stage.cluster.ranges(Span.ALL)) {
-            int first = Wire.span(range).contains(ground) ? 3 : 0;
-            stage.place(Wire.span(range).start(), machines.subList(first, first + 3));
-        }
         List<Machine> down = machines.subList(3, 5);
+        // The planner may move one range back while the next is placed.
+        do {
+            for (RangeDescriptor range : stage.cluster.ranges(Span.ALL)) {
+                int first = Wire.span(range).contains(ground) ? 3 : 0;
+                stage.place(Wire.span(range).start(), machines.subList(first, first + 3));
+            }
+        } while (stage.cluster.ranges(Span.ALL).stream()
+                .anyMatch(range -> stage.cluster.holders(range).containsAll(down)
+                        != Wire.span(range).contains(ground)));
         down.forEach(machine -> machine.stop(true));
         List<MeanderException> failures = new ArrayList<>();
         stage.client.onFailure(failures::add);

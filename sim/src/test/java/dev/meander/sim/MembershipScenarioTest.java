@@ -4,20 +4,11 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Span;
-import dev.meander.protocol.Calls;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
-import dev.meander.server.Node;
 import dev.meander.server.cluster.ClusterService;
-import dev.meander.server.config.NodeConfig;
-import dev.meander.server.config.Settings;
-import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.sim.world.SimDisk;
-import dev.meander.sim.world.SimLoop;
-import dev.meander.sim.world.SimNetwork;
-import dev.meander.sim.world.World;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
@@ -30,123 +21,18 @@ import dev.meander.wire.Report;
 import dev.meander.wire.StatusRequest;
 import dev.meander.wire.WireKey;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Servers with the wrong folders, names and addresses, and the requests that an operator makes. */
-class MembershipScenarioTest {
-    private final World world = new World(1, null);
-    private final SimNetwork network = new SimNetwork(world, 4 << 20);
-    private final Map<String, Computer> computers = new HashMap<>();
-    private final SimLoop operatorLoop = new SimLoop(network.add("operator", 0));
-    private final Calls operator = new Calls(operatorLoop, network.attach(operatorLoop));
-
-    /** A server process and its folder. It is restarted when it gives its disk up, as the launcher does. */
-    private final class Started implements Node.Owner {
-        final SimDisk.Drive drive = new SimDisk.Drive();
-        NodeConfig config;
-        SimLoop loop;
-        SimDisk disk;
-        Node node;
-        String refusal = "";
-        int rebuilds;
-
-        Started start(String name, String zone, String computer, List<String> seeds, boolean found) {
-            String address = computer(computer).address();
-            List<String> join =
-                    seeds.stream().map(seed -> computer(seed).address()).toList();
-            config = new NodeConfig(name, zone, address, address, join, found, new Settings(Map.of()));
-            return run(computer(computer));
-        }
-
-        Started run(Computer computer) {
-            loop = new SimLoop(computer);
-            disk = new SimDisk(loop, drive);
-            node = new Node(config, loop, network.attach(loop), disk, this);
-            node.start();
-            return this;
-        }
-
-        void stop() {
-            disk.fail();
-            network.kill(loop, false);
-        }
-
-        @Override
-        public void rebuild(String reason) {
-            rebuilds++;
-            stop();
-            drive.image = new DiskImage();
-            world.after(SECONDS, () -> run(computer(config.listen().replace(":7000", ""))));
-        }
-
-        @Override
-        public void refuse(String reason) {
-            refusal = reason;
-            stop();
-        }
-    }
-
-    private Computer computer(String name) {
-        return computers.computeIfAbsent(name, key -> network.add(name, 0));
-    }
-
-    /** Servers n0, n1, ... on computers named by the prefix, in three zones. */
-    private List<Started> cluster(String prefix, int servers) {
-        List<Started> cluster = IntStream.range(0, servers)
-                .mapToObj(i -> new Started().start("n" + i, "z" + i % 3, prefix + i, seeds(prefix), i == 0))
-                .toList();
-        awaitSettled(cluster.getFirst(), servers);
-        return cluster;
-    }
-
-    private static List<String> seeds(String prefix) {
-        return List.of(prefix + 0, prefix + 1, prefix + 2);
-    }
-
-    private Message ask(Started server, ControlRequest.Builder request) {
-        List<Message> reply = new ArrayList<>();
-        operator.call(server.config.listen(), Message.newBuilder().setControl(request), 10 * SECONDS, reply::add);
-        await(() -> !reply.isEmpty());
-        return reply.getFirst();
-    }
-
-    private ClusterStatus status(Started server) {
-        return ask(server, ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
-                .getControlReply()
-                .getStatus();
-    }
-
+class MembershipScenarioTest extends Servers {
     private Message drain(Started server, String name, boolean cancel) {
         return ask(
                 server,
                 ControlRequest.newBuilder()
                         .setDrain(DrainRequest.newBuilder().setName(name).setCancel(cancel)));
-    }
-
-    private void await(BooleanSupplier condition) {
-        assertThat(world.runUntil(condition, 60 * SECONDS)).isTrue();
-    }
-
-    private ClusterStatus awaitStatus(Started server, Predicate<ClusterStatus> wanted) {
-        ClusterStatus status = status(server);
-        for (int second = 0; second < 90 && !wanted.test(status); second++) {
-            world.runFor(SECONDS);
-            status = status(server);
-        }
-        assertThat(status).matches(wanted);
-        return status;
-    }
-
-    private ClusterStatus awaitSettled(Started server, int servers) {
-        return awaitStatus(
-                server,
-                status -> status.getSettled() && status.getProblemsCount() == 0 && status.getNodesCount() == servers);
     }
 
     @Test
@@ -158,7 +44,7 @@ class MembershipScenarioTest {
         ours.get(2).stop();
         stray.start("n2", "z2", "a2", seeds("a"), false);
         await(() -> !stray.refusal.isEmpty());
-        assertThat(stray.refusal).contains("another cluster");
+        assertThat(stray.refusal).contains("another cluster", "Keep the folder").doesNotContain("empty");
         assertThat(status(theirs.getFirst()).getNodes(2).getAddress()).isEqualTo("b2:7000");
         ours.get(2).run(computer("a2"));
         awaitSettled(ours.getFirst(), 3);
@@ -176,6 +62,19 @@ class MembershipScenarioTest {
         ours.get(3).start("n3", "z0", "a3", List.of("a0"), false);
         awaitStatus(ours.get(1), ClusterStatus::getServing);
         assertThat(ours).allMatch(server -> server.refusal.isEmpty());
+    }
+
+    @Test
+    void serversThatAreGivenNoNameKeepTheirOwnAtNewAddresses() {
+        List<Started> ours = IntStream.range(0, 3)
+                .mapToObj(i -> new Started().start("", "z" + i, "a" + i, seeds("a"), i == 0))
+                .toList();
+        awaitSettled(ours.getFirst(), 3);
+        ours.forEach(Started::stop);
+        IntStream.range(0, 3).forEach(i -> ours.get(i).start("", "z" + i, "b" + i, seeds("b"), false));
+        assertThat(awaitSettled(ours.getFirst(), 3).getNodesList())
+                .allMatch(node ->
+                        node.getName().startsWith("a") && node.getAddress().startsWith("b"));
     }
 
     @Test

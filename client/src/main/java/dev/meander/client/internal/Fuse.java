@@ -5,6 +5,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.wire.Message;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -92,6 +93,11 @@ final class Fuse implements Loop {
                 Link link = network.connect(address, around(handler));
                 links.add(link);
                 return link;
+            }
+
+            @Override
+            public void resolve(String address, Consumer<List<String>> then) {
+                network.resolve(address, found -> run(() -> then.accept(found)));
             }
 
             @Override

@@ -60,7 +60,8 @@ final class Session {
     Session(Fuse fuse, Network network, ClientOptions options, Usage usage, Stamps stamps) {
         this.fuse = fuse;
         this.options = options;
-        this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), stamps);
+        usage.cluster.compareAndSet(0, options.cluster());
+        this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.cluster, stamps);
         this.writer = new Writer(cluster, options, usage);
         this.reads = new Scope.Group(usage);
     }

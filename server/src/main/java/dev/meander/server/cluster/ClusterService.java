@@ -53,6 +53,16 @@ public final class ClusterService {
         reporter.tick();
     }
 
+    /** See {@link Newcomer#foundIfAlone}. */
+    public void foundIfAlone(Runnable found) {
+        membership.newcomer().foundIfAlone(found);
+    }
+
+    /** Is shown every request while this server is in no cluster. True if it has answered this one. */
+    public boolean hearAsOutsider(Link link, Message request) {
+        return membership.newcomer().hear(link, request);
+    }
+
     public void handle(Link link, Message message) {
         ControlRequest request = message.getControl();
         Consumer<Message> reply = answer -> {

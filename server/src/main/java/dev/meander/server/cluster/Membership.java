@@ -2,40 +2,40 @@ package dev.meander.server.cluster;
 
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DiskState;
-import dev.meander.wire.Failure;
 import dev.meander.wire.JoinReply;
 import dev.meander.wire.JoinRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This server's own place in the cluster: joining it, checking that its folder belongs, and saying where it is. */
+/** This server's own place in the cluster: checking that its folder belongs, and saying where it is. */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final int MAX_GREETED = 8;
     private static final int GREETINGS_PER_ROUND = 400;
-    /** Longer than the silence after which the control range gives a name to a new disk. */
-    private static final long NAME_PATIENCE = 4 * Timing.SILENCE;
     /** A cluster that turns up at a join address later than this is the newcomer, and we are not. */
     private static final long SUSPICION_NANOS = 30 * Timing.SECOND;
-
-    private static final long COMPLAINT_NANOS = 10 * Timing.SECOND;
 
     private final Host host;
     private final IntSupplier serversUp;
     private final List<String> seeds;
+    /** The addresses that the seeds were last known to stand for. */
+    private final Map<String, List<String>> resolved = new HashMap<>();
+
+    private final Newcomer newcomer;
     private final long startNanos;
     private int nextSeed;
     private int waiting;
     private long dueNanos;
-    private long complaintNanos;
-    private long conflictSinceNanos = -1;
+    private long hailNanos;
     private boolean greeted;
     private boolean belongs;
     private boolean stopped;
@@ -47,24 +47,29 @@ final class Membership {
         seeds.removeAll(List.of(host.config().advertise(), host.config().listen()));
         Collections.shuffle(seeds, host.loop().random());
         startNanos = host.loop().nanos();
-        complaintNanos = startNanos + COMPLAINT_NANOS;
+        newcomer = new Newcomer(host, seeds, this::joined);
+    }
+
+    Newcomer newcomer() {
+        return newcomer;
     }
 
     /** Whether this server may act as a member of its cluster. */
     boolean tick() {
-        boolean due = !stopped && waiting == 0 && host.loop().nanos() >= dueNanos;
         if (host.cluster() == 0) {
-            if (due && !seeds.isEmpty()) {
-                join();
-            }
+            newcomer.tick();
             return false;
         }
+        boolean due = !stopped && waiting == 0 && host.loop().nanos() >= dueNanos;
         belongs |= host.loop().nanos() - startNanos > SUSPICION_NANOS;
         if (due && (!belongs || serversUp.getAsInt() == 0)) {
             greet();
         }
         if (greeted && !stopped) {
             checkOwnRecord();
+        }
+        if (belongs && !stopped && host.leadsControl() && host.loop().nanos() >= hailNanos) {
+            hail();
         }
         return greeted && !stopped;
     }
@@ -85,48 +90,38 @@ final class Membership {
         return reply.build();
     }
 
-    private void join() {
-        String seed = seeds.get(nextSeed % seeds.size());
-        ask(seed, JoinRequest.newBuilder().setServer(host.self()).setSetup(host.setup()), message -> {
-            JoinReply reply = message.getControlReply().getJoin();
-            long now = host.loop().nanos();
-            dueNanos = now + reply.getWaitMs() * Timing.MILLI;
-            if (message.getFailure().getCode() == Failure.Code.INVALID && message.getCall() != 0) {
-                refuse(message.getFailure().getMessage());
-            } else if (reply.getEnrolled() && host.takeUp(message.getVersion())) {
-                host.joined(reply.getCluster());
-                host.map().learn(reply.getMap());
-                greeted = true;
-                belongs = true;
-                // Its first report has yet to be answered, which is no reason to greet the seeds.
-                dueNanos = now + Timing.SILENCE;
-            } else if (message.getFailure().getCode() == Failure.Code.CONFLICT) {
-                conflictSinceNanos = conflictSinceNanos < 0 ? now : conflictSinceNanos;
-                if (now - conflictSinceNanos > NAME_PATIENCE) {
-                    refuse(message.getFailure().getMessage());
-                }
-            } else if (message.hasFailure()) {
-                nextSeed++;
-                // Hundreds that asked at every tick would keep a slow control range from ever admitting them.
-                dueNanos = now + Math.min(Timing.SECOND, (now - startNanos) / 8);
-                conflictSinceNanos = -1;
-                if (now >= complaintNanos) {
-                    complaintNanos = now + COMPLAINT_NANOS;
-                    LOG.warn(
-                            "Still trying to join through {}: {}",
-                            seed,
-                            message.getFailure().getMessage());
-                }
-            }
-        });
+    private void joined() {
+        greeted = true;
+        belongs = true;
+        // Its first report has yet to be answered, which is no reason to greet the seeds.
+        dueNanos = host.loop().nanos() + Timing.SILENCE;
+    }
+
+    /**
+     * Seeds that come back empty must hear of this cluster, or they would found another. Without a control range all
+     * servers greet them. With one its leader does, and wants no answer.
+     */
+    private void hail() {
+        hailNanos = host.loop().nanos() + Timing.SECOND;
+        for (String address : nextSeeds(MAX_GREETED)) {
+            unnamed(() -> host.calls().send(address, greeting()));
+        }
+    }
+
+    /** One address of each, chosen anew, since a link to a name would stay with one server: perhaps this one. */
+    private List<String> nextSeeds(int most) {
+        List<String> addresses = new ArrayList<>();
+        for (int i = 0; i < Math.min(most, seeds.size()); i++) {
+            String seed = seeds.get(nextSeed++ % seeds.size());
+            host.calls().resolve(seed, found -> resolved.put(seed, found));
+            addresses.add(resolved.getOrDefault(seed, List.of(seed)).getFirst());
+        }
+        return addresses;
     }
 
     /** Greetings carry addresses both ways, so servers that have all moved find each other through the seeds. */
     private void greet() {
-        List<String> addresses = new ArrayList<>();
-        for (int i = 0; i < Math.min(toGreet(), seeds.size()); i++) {
-            addresses.add(seeds.get(nextSeed++ % seeds.size()));
-        }
+        List<String> addresses = nextSeeds(toGreet());
         int seedsAsked = addresses.size();
         List<Server> known = host.map().servers();
         if (greeted && !known.isEmpty()) {
@@ -136,12 +131,9 @@ final class Membership {
         greeted |= addresses.isEmpty();
         belongs |= seeds.isEmpty();
         List<JoinReply> fromSeeds = new ArrayList<>();
-        JoinRequest.Builder greeting =
-                JoinRequest.newBuilder().setCluster(host.cluster()).setServer(ownRecord());
         for (int i = 0; i < addresses.size(); i++) {
             boolean seed = i < seedsAsked;
-            ask(addresses.get(i), greeting, message -> {
-                JoinReply reply = message.getControlReply().getJoin();
+            ask(addresses.get(i), reply -> {
                 host.map().learn(reply.getMap());
                 greeted |= reply.getCluster() == host.cluster();
                 if (seed && reply.getCluster() != 0) {
@@ -166,7 +158,6 @@ final class Membership {
      * counts only against another of one.
      */
     private void judge(List<JoinReply> replies) {
-        greeted = true;
         long ours = replies.stream()
                 .filter(reply -> reply.getCluster() == host.cluster())
                 .count();
@@ -175,11 +166,46 @@ final class Membership {
                 .filter(reply -> reply.getCluster() != host.cluster() && reply.getServersUp() >= Math.max(1, enough))
                 .toList();
         if (!belongs && foreign.size() > ours) {
-            refuse(("this data folder belongs to another cluster (%x) than the servers that it is told to join (%x); "
-                            + "use the right folder, or an empty one")
-                    .formatted(host.cluster(), foreign.getFirst().getCluster()));
+            lookForOwn(foreign.getFirst().getCluster());
+        } else {
+            greeted = true;
+            belongs |= ours > 0;
         }
-        belongs |= ours > 0;
+    }
+
+    /**
+     * A folder that has not moved is the right one while its cluster runs, whoever has the seeds' addresses now. One
+     * that has moved may be another machine's, and must not tell its cluster that it is here.
+     */
+    private void lookForOwn(long other) {
+        Server self = host.self();
+        Server listed = host.map().server(self.getId());
+        List<Server> peers = new ArrayList<>(host.map().servers());
+        peers.removeIf(peer -> !Roster.holdsItsName(peer) || peer.getAddress().equals(self.getAddress()));
+        if (listed == null || Roster.hasMoved(listed, self) || peers.isEmpty()) {
+            refuseAsForeign(other);
+            return;
+        }
+        Collections.shuffle(peers, host.loop().random());
+        for (Server peer : peers.subList(0, Math.min(2 * MAX_GREETED, peers.size()))) {
+            ask(peer.getAddress(), reply -> {
+                if (!belongs && reply.getCluster() == host.cluster()) {
+                    LOG.warn(
+                            "The servers in --join are of another cluster ({}) than this one", Long.toHexString(other));
+                    greeted = true;
+                    belongs = true;
+                } else if (!belongs && waiting == 0) {
+                    refuseAsForeign(other);
+                }
+            });
+        }
+    }
+
+    private void refuseAsForeign(long other) {
+        refuse(("this data folder belongs to another cluster (%x) than the servers that it is told to join (%x)."
+                        + " Check --dir and --join. Keep the folder: if those servers lost their disks and founded"
+                        + " anew, it may hold the last copy of the data, and it is they that must be stopped")
+                .formatted(host.cluster(), other));
     }
 
     private void checkOwnRecord() {
@@ -195,7 +221,7 @@ final class Membership {
                             : "the cluster has written this disk off");
         } else if (!listed.getName().equals(host.self().getName())) {
             refuse("this data folder belongs to server " + listed.getName() + ", not to "
-                    + host.self().getName() + ", or to another cluster; use the right folder, or an empty one");
+                    + host.self().getName() + ". Give the folder's own name with --name, or check --dir");
         } else {
             host.map().learn(ownRecord());
         }
@@ -220,21 +246,26 @@ final class Membership {
         }
     }
 
-    private void ask(String address, JoinRequest.Builder request, Consumer<Message> onReply) {
+    private Message.Builder greeting() {
+        return Message.newBuilder()
+                .setControl(ControlRequest.newBuilder()
+                        .setJoin(JoinRequest.newBuilder()
+                                .setCluster(host.cluster())
+                                .setServer(ownRecord())));
+    }
+
+    private void ask(String address, Consumer<JoinReply> onReply) {
         waiting++;
-        Message.Builder message =
-                Message.newBuilder().setControl(ControlRequest.newBuilder().setJoin(request));
-        // A server refuses unread what names another cluster, and then we would not learn whether that one works.
+        unnamed(() -> host.calls().call(address, greeting(), 2 * Timing.report(host.map()), reply -> {
+            waiting--;
+            onReply.accept(reply.getControlReply().getJoin());
+        }));
+    }
+
+    /** A server refuses unread what names another cluster, and then we would not learn whether that one works. */
+    private void unnamed(Runnable sending) {
         host.calls().setCluster(0);
-        host.calls()
-                .call(
-                        address,
-                        message,
-                        host.cluster() == 0 ? 2 * Timing.SILENCE : 2 * Timing.report(host.map()),
-                        reply -> {
-                            waiting--;
-                            onReply.accept(reply);
-                        });
+        sending.run();
         host.calls().setCluster(host.cluster());
     }
 }

@@ -303,7 +303,11 @@ final class DropRun {
                 if (result.getPending()) {
                     obstacle = "the ground has yet to take an earlier write of the layer";
                 } else if (obstacle.isEmpty() || reply.getFailure().getCode() == Failure.Code.UNAVAILABLE) {
-                    obstacle = reply.getFailure().getMessage();
+                    // A call that was lost names only an address.
+                    ClusterMap.Route route =
+                            reply.getCall() == 0 ? services.map().route(part.span.start()) : null;
+                    obstacle = (route == null ? "" : "range " + route.range().getId() + ": ")
+                            + reply.getFailure().getMessage();
                 }
                 services.loop().schedule(FIRST_PAUSE_NANOS << Math.min(part.attempts, MAX_PAUSE_DOUBLINGS), () -> {
                     waiting.add(new Part(part.span, part.attempts + 1));

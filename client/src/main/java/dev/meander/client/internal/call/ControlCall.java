@@ -25,6 +25,14 @@ public final class ControlCall extends Operation {
 
     @Override
     protected void advance() {
+        if (!cluster.feed.knowsCluster()) {
+            if (cluster.isHopeless(null) || nanosLeft() <= 0) {
+                fail(Errors.of(cluster.unavailable(null, "")));
+            } else {
+                wakeBy(backOff());
+            }
+            return;
+        }
         String address = cluster.feed.source();
         long timeout = Math.min(cluster.map.failover().stallNanos(), nanosLeft());
         cluster.calls.call(

@@ -4,9 +4,12 @@ import dev.meander.client.internal.rows.HashPage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What the calls in progress on all the threads of one client take of the limits in its {@link ClientOptions}, and of its spare memory. */
+/** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, and its cluster. */
 public final class Usage {
     public static final long MAX_WRITE_BYTES = 256L << 20;
+
+    /** Its id: 0 until a thread has found it out, and then the same for good. */
+    public final AtomicLong cluster = new AtomicLong();
 
     public final Intake.Waiting waitingReads = new Intake.Waiting();
     public final Intake.Waiting waitingWrites = new Intake.Waiting();

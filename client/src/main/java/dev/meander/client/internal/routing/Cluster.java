@@ -13,6 +13,7 @@ import dev.meander.wire.RangeHint;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as one client sees it: everything that its calls share. */
@@ -30,7 +31,8 @@ public final class Cluster {
     public final HedgeDelay hedgeDelay;
     public final HedgeBudget hedges = new HedgeBudget();
 
-    public Cluster(Loop loop, Network network, List<String> seeds, Stamps stamps) {
+    /** {@code id} is shared by the client's threads, and 0 while none knows the cluster. */
+    public Cluster(Loop loop, Network network, List<String> seeds, AtomicLong id, Stamps stamps) {
         this.loop = loop;
         calls = new Calls(loop, network);
         alarms = new Alarms(loop);
@@ -40,7 +42,7 @@ public final class Cluster {
         peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay, stamps);
         keepAlive = new KeepAlive(loop, peers);
         replicas = new Replicas(loop, peers);
-        feed = new MapFeed(loop, calls, map, peers, seeds);
+        feed = new MapFeed(loop, calls, map, peers, seeds, id);
     }
 
     public void start() {

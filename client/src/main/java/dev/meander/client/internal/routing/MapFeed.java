@@ -3,6 +3,7 @@ package dev.meander.client.internal.routing;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.Canvass;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.Failure;
@@ -13,6 +14,8 @@ import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +34,18 @@ public final class MapFeed {
     /**
      * What another thread of the client needs to get a map of its own.
      *
-     * @param current the one among the sources that answered last
+     * @param current the one among the sources that answered last, or -1
      */
-    public record Contacts(long cluster, List<String> sources, int current) {}
+    public record Contacts(List<String> sources, int current) {}
 
     private final Loop loop;
     private final Calls calls;
     private final ClusterMap map;
     private final Peers peers;
     private final List<String> seeds;
+    /** Shared by the client's threads. No call is made before it is known. */
+    private final AtomicLong cluster;
+
     private List<String> sources;
     private int source;
     private volatile Contacts contacts;
@@ -52,20 +58,19 @@ public final class MapFeed {
     private int failures;
     private @Nullable Failure failure;
 
-    MapFeed(Loop loop, Calls calls, ClusterMap map, Peers peers, List<String> seeds) {
+    MapFeed(Loop loop, Calls calls, ClusterMap map, Peers peers, List<String> seeds, AtomicLong cluster) {
         this.loop = loop;
         this.calls = calls;
         this.map = map;
         this.peers = peers;
         this.seeds = seeds;
         this.sources = seeds;
-        this.contacts = new Contacts(0, seeds, 0);
+        this.cluster = cluster;
+        this.contacts = new Contacts(seeds, -1);
     }
 
     void start() {
-        if (contacts.cluster == 0) {
-            source = loop.random().nextInt(seeds.size());
-        }
+        source = contacts.current < 0 ? loop.random().nextInt(seeds.size()) : contacts.current;
         newsNanos = loop.nanos();
         ask();
         schedulePoll();
@@ -83,9 +88,7 @@ public final class MapFeed {
     /** Before {@link #start}. */
     public void adopt(Contacts known) {
         contacts = known;
-        calls.setCluster(known.cluster);
         sources = known.sources;
-        source = known.current;
     }
 
     /** Asks soon, because the map looks stale. */
@@ -95,6 +98,11 @@ public final class MapFeed {
             busy = true;
             loop.schedule(Math.max(0, askedNanos + MIN_GAP_NANOS - loop.nanos()), this::ask);
         }
+    }
+
+    /** Until then nothing may be asked of any server, as it may be another cluster's. */
+    public boolean knowsCluster() {
+        return calls.cluster() != 0;
     }
 
     /** The address of a server that answered lately, or of the next one to try. */
@@ -145,14 +153,44 @@ public final class MapFeed {
         busy = true;
         wanted = false;
         askedNanos = loop.nanos();
+        calls.setCluster(cluster.get());
+        if (!knowsCluster()) {
+            Canvass.run(loop, calls, seeds, Canvass.SAMPLE, this::canvassed);
+            return;
+        }
         String address = source();
         calls.call(address, Message.newBuilder().setMap(next), TIMEOUT_NANOS, reply -> received(address, reply));
+    }
+
+    private void canvassed(Canvass.Result result) {
+        if (result.cluster() != 0 && !result.doubtful()) {
+            cluster.compareAndSet(0, result.cluster());
+        }
+        if (cluster.get() == 0) {
+            busy = false;
+            failure = result.failure();
+            return;
+        }
+        if (result.cluster() == cluster.get()) {
+            String member =
+                    result.members().get(loop.random().nextInt(result.members().size()));
+            sources = Stream.concat(seeds.stream(), result.members().stream())
+                    .distinct()
+                    .toList();
+            source = sources.indexOf(member);
+        }
+        failure = null;
+        ask();
     }
 
     private void received(String address, Message reply) {
         busy = false;
         if (!reply.hasMapReply()) {
             failure = Peers.failureOf(reply);
+            if (map.servers().stream().noneMatch(server -> server.getAddress().equals(address))) {
+                // A name may lead to a better server next time.
+                calls.disconnect(address);
+            }
             leave(address);
             if (++failures < Math.min(sources.size(), 4)) {
                 ask();
@@ -161,11 +199,8 @@ public final class MapFeed {
         }
         failure = null;
         failures = 0;
-        if (reply.getCluster() != 0) {
-            calls.setCluster(reply.getCluster());
-        }
         learn(address, reply.getMapReply());
-        contacts = new Contacts(reply.getCluster() != 0 ? reply.getCluster() : contacts.cluster, sources, source);
+        contacts = new Contacts(sources, source);
         if (reply.getMapReply().getMore()) {
             ask();
         } else if (wanted) {

@@ -1,0 +1,39 @@
+package dev.meander.launch;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.meander.protocol.Durable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The file that says which cluster a server's folder has been in. It outlasts a rebuild of the data beside it. */
+final class JoinedFile {
+    private static final Pattern CLUSTER = Pattern.compile("in cluster ([0-9a-f]{1,16}),");
+
+    private JoinedFile() {}
+
+    static Path in(Path dir) {
+        return dir.resolve("joined");
+    }
+
+    /** Only once the data has the cluster for good, or a founder that crashes in between would never found. */
+    static void write(Path dir, long cluster) throws IOException {
+        if (cluster(dir) != cluster) {
+            String line = "This folder has been in cluster %x, so --init founds no other.\n".formatted(cluster);
+            Durable.replace(in(dir), line.getBytes(ISO_8859_1));
+        }
+    }
+
+    /** 0 if the file cannot be read, or is of a release that names no cluster in it. */
+    static long cluster(Path dir) {
+        try {
+            Matcher line = CLUSTER.matcher(Files.readString(in(dir), ISO_8859_1));
+            return line.find() ? Long.parseUnsignedLong(line.group(1), 16) : 0;
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+}
