@@ -2,7 +2,7 @@ package dev.meander.launch;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.meander.protocol.Durable;
+import dev.meander.files.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

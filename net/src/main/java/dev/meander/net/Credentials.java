@@ -3,7 +3,7 @@ package dev.meander.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.meander.protocol.Durable;
+import dev.meander.files.Durable;
 import dev.meander.protocol.Link.Access;
 import io.netty.util.NetUtil;
 import java.io.IOException;

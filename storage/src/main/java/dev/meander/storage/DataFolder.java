@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.meander.protocol.Durable;
+import dev.meander.files.Durable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -92,7 +92,7 @@ final class DataFolder implements AutoCloseable {
             create(medium);
         }
         // Also for old data, whose maker may have been killed just before this.
-        Sync.directory(dir);
+        Durable.directory(dir);
     }
 
     private void create(Segments.Medium medium) throws IOException {
@@ -114,7 +114,7 @@ final class DataFolder implements AutoCloseable {
         boolean hasCatalog = Presence.exists(data().resolve(FormatOneCatalog.FOLDER));
         if (version(data()) == 1) {
             Manifest.create(data(), contents);
-            Sync.directory(data());
+            Durable.directory(data());
         }
         if (hasCatalog) {
             // Also if it says 2, since the process that wrote that may have been killed before its sync.
@@ -124,7 +124,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     private static void writeFormat(Path data) throws IOException {
-        Sync.replace(data.resolve(FORMAT), formatLine(VERSION).getBytes(ISO_8859_1));
+        Durable.replace(data.resolve(FORMAT), formatLine(VERSION).getBytes(ISO_8859_1));
     }
 
     private static void deleteIfPresent(Path folder) throws IOException {
@@ -139,7 +139,7 @@ final class DataFolder implements AutoCloseable {
             number++;
         }
         Path target = Files.move(data(), dir.resolve(SET_ASIDE + number), ATOMIC_MOVE);
-        Sync.directory(dir);
+        Durable.directory(dir);
         return target;
     }
 

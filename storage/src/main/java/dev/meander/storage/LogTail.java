@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import dev.meander.files.Durable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ final class LogTail {
     }
 
     void keep(byte[] sectors) throws IOException {
-        Sync.replace(file, sectors);
+        Durable.replace(file, sectors);
     }
 
     /** Its folder must be synced before the log goes on. */

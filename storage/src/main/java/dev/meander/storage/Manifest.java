@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Maps;
+import dev.meander.files.Durable;
 import dev.meander.storage.ManifestFile.Frame;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,13 +89,13 @@ final class Manifest {
         if (before < GROWTH * recordBytes + SLACK_BYTES) {
             Frame frame = new Frame(commit, changed);
             for (String copy : COPIES) {
-                Sync.write(dir.resolve(copy), frame, WRITE, APPEND);
+                Durable.write(dir.resolve(copy), frame, WRITE, APPEND);
             }
             fileBytes = before + frame.bytes();
         } else {
             Frame frame = new Frame(commit, Maps.transformValues(records, Optional::of));
             for (String copy : COPIES) {
-                Sync.replace(dir.resolve(copy), frame);
+                Durable.replace(dir.resolve(copy), frame);
             }
             fileBytes = frame.bytes();
         }

@@ -3,6 +3,7 @@ package dev.meander.storage;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.io.ByteStreams;
+import dev.meander.files.Durable;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -162,7 +163,7 @@ final class ManifestFile implements AutoCloseable {
 
         @Override
         public int read(byte[] into, int offset, int length) throws IOException {
-            int count = file.read(ByteBuffer.wrap(into, offset, Math.min(length, Sync.BUFFER_BYTES)), position);
+            int count = file.read(ByteBuffer.wrap(into, offset, Math.min(length, Durable.BUFFER_BYTES)), position);
             position += Math.max(0, count);
             return count;
         }
@@ -175,7 +176,7 @@ final class ManifestFile implements AutoCloseable {
     }
 
     /** A frame to be written, as often as need be. An empty value deletes its record. */
-    static final class Frame implements Sync.Content {
+    static final class Frame implements Durable.Content {
         private final Commit commit;
         private final Map<Long, Optional<RecordValue>> records;
         private final int size;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.meander.files.Durable;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.io.ByteArrayOutputStream;
@@ -114,7 +115,7 @@ final class RunWriter implements AutoCloseable {
         write(rest.array(), rest.capacity());
         drain();
         Sync.DATA.sync(file);
-        Sync.directory(dir);
+        Durable.directory(dir);
         finished = true;
         return Run.open(dir, id);
     }

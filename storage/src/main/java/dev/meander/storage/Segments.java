@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import dev.meander.files.Durable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -119,7 +120,7 @@ final class Segments implements AutoCloseable {
             sync();
         }
         tail.discard();
-        Sync.directory(dir);
+        Durable.directory(dir);
         cached = ByteBuffer.allocate(0);
         cachedNumber = -1;
         return end;
@@ -215,7 +216,7 @@ final class Segments implements AutoCloseable {
 
     private synchronized void addLast(Path segment) throws IOException {
         Files.move(segment, file(last + 1), ATOMIC_MOVE);
-        Sync.directory(dir);
+        Durable.directory(dir);
         last = last + 1;
     }
 

@@ -4,7 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.meander.protocol.Durable;
+import dev.meander.files.Durable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;

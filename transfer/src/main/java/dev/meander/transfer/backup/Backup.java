@@ -9,7 +9,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
-import dev.meander.protocol.Durable;
+import dev.meander.files.Durable;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Retry;

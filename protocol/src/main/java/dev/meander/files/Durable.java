@@ -1,4 +1,4 @@
-package dev.meander.protocol;
+package dev.meander.files;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -7,7 +7,9 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,21 +19,38 @@ import java.nio.file.attribute.FileAttribute;
 
 /** Changes to files and folders that outlast a loss of power. A new name does so only once its folder is synced. */
 public final class Durable {
+    public static final int BUFFER_BYTES = 128 << 10;
+
+    /** What is to be written to a file. */
+    public interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
     private Durable() {}
 
     /** Writes all the bytes, and syncs them, but not the folder. */
     public static void write(Path path, byte[] bytes, OpenOption... options) throws IOException {
+        write(path, out -> out.write(bytes), options);
+    }
+
+    public static void write(Path path, Content content, OpenOption... options) throws IOException {
         try (FileChannel file = FileChannel.open(path, options)) {
             // Unlike the channel, its stream writes everything.
-            Channels.newOutputStream(file).write(bytes);
+            OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
+            content.writeTo(out);
+            out.flush();
             file.force(false);
         }
     }
 
     /** Gives the file these bytes, atomically. */
     public static void replace(Path path, byte[] bytes) throws IOException {
+        replace(path, out -> out.write(bytes));
+    }
+
+    public static void replace(Path path, Content content) throws IOException {
         Path unfinished = path.resolveSibling(path.getFileName() + ".tmp");
-        write(unfinished, bytes, CREATE, TRUNCATE_EXISTING, WRITE);
+        write(unfinished, content, CREATE, TRUNCATE_EXISTING, WRITE);
         Files.move(unfinished, path, ATOMIC_MOVE);
         entry(path);
     }
