@@ -4,13 +4,19 @@ import static dev.meander.client.VirtualLoop.MS;
 import static dev.meander.wire.Message.BodyCase.FETCH;
 import static dev.meander.wire.Message.BodyCase.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.FetchReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
+import dev.meander.wire.Note;
+import dev.meander.wire.Place;
+import dev.meander.wire.WireItem;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +182,54 @@ class MovingItemsTest {
                     .extracting(Item::layer)
                     .containsExactly("bikes", "lockers");
         }
+    }
+
+    @Test
+    void aRowThatHasLeftCountsOnlyInARangeThatTheChaseHasSearchedBefore() {
+        move(LATE);
+        beforeLateRead(() -> move(EARLY));
+        cluster.server(1).once(FETCH, (request, serve) -> movedOn(request, "perhaps replaced before the query"));
+        cluster.server(1).once(FETCH, (request, serve) -> movedOn(request, "left during the query"));
+
+        assertThat(search().items()).extracting(Item::text).containsExactly("left during the query");
+    }
+
+    @Test
+    void hopsDoNotPutOffTheTimeout() {
+        move(LATE);
+        beforeLateRead(() -> move(EARLY));
+        for (int i = 0; i < 1000; i++) {
+            cluster.server(1).once(FETCH, (request, serve) -> {
+                cluster.server(1).replyDelayNanos = 40 * MS;
+                return movedOn(request, null);
+            });
+        }
+        long began = cluster.loop.nanos();
+
+        assertThatThrownBy(this::search).hasMessageContaining("bikes/b kept moving on");
+        assertThat(cluster.loop.nanos() - began).isLessThan(11_000 * MS);
+    }
+
+    /** The item has gone to the next cell, and has left a row with this value unless that is null. */
+    private static Message.Builder movedOn(Message request, String value) {
+        Place place = request.getFetch().getPlaces(0);
+        Fetched.Builder fetched = Fetched.newBuilder()
+                .setSearched(Wire.of(Span.GROUND))
+                .setNote(Note.newBuilder()
+                        .setName(place.getName())
+                        .setVersion(place.getVersion() + 1)
+                        .setToLat(EARLY[0])
+                        .setToLon(EARLY[1])
+                        .setToCell(place.getCell() + 2));
+        if (value != null) {
+            fetched.setDeparted(WireItem.newBuilder()
+                    .setName(place.getName())
+                    .setVersion(place.getVersion())
+                    .setLat(EARLY[0])
+                    .setLon(EARLY[1])
+                    .setValue(ByteString.copyFromUtf8(value)));
+        }
+        return Message.newBuilder().setFetchReply(FetchReply.newBuilder().addResults(fetched));
     }
 
     private Answer search() {

@@ -19,6 +19,7 @@ import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
 import dev.meander.server.drop.DropService;
+import dev.meander.server.ground.Departures;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.HomeReads;
@@ -107,8 +108,9 @@ public final class Node {
         this.reception = new Reception(shared, owner.callMonitor());
         Owner stopping = stopFirst(owner);
         this.services = shared;
-        this.replicas =
-                new Replicas(shared, disk, saved, (span, meta) -> newState(shared, span, meta), stopping::refuse);
+        Departures departures = new Departures(config.settings().memoryBytes());
+        this.replicas = new Replicas(
+                shared, disk, saved, (span, meta) -> newState(shared, departures, span, meta), stopping::refuse);
         this.queries = new Queries(shared, replicas);
         this.reads = queries.serviceOn(loop, replicas.strain::busy);
         this.scans = new ScanService(shared, replicas);
@@ -275,9 +277,9 @@ public final class Node {
         }
     }
 
-    private static RangeState newState(Services services, Span span, RangeMeta meta) {
+    private static RangeState newState(Services services, Departures departures, Span span, RangeMeta meta) {
         return switch (RangeKind.of(span.start())) {
-            case GROUND -> new GroundState(span, meta, services.counters());
+            case GROUND -> new GroundState(span, meta, services.counters(), departures);
             case HOME -> new HomeState(span, meta);
             case CONTROL -> new ControlState(meta, services.map());
         };

@@ -19,11 +19,13 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Note;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class GroundState implements RangeState {
     private static final int MAX_FORWARD_BYTES = 4 << 20;
 
     private final Counters counters;
+    private final Departures departures;
     private final SharedLock rowLock = new SharedLock();
     private final Newcomers newcomers = new Newcomers();
     private Span span;
@@ -69,9 +72,10 @@ public final class GroundState implements RangeState {
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link Newcomers}. */
     private boolean blind;
 
-    public GroundState(Span span, RangeMeta meta, Counters counters) {
+    public GroundState(Span span, RangeMeta meta, Counters counters, Departures departures) {
         this.span = span;
         this.counters = counters;
+        this.departures = departures;
         this.items = meta.getItems();
         this.bytes = meta.getBytes();
         this.lastNote = meta.getMark();
@@ -165,17 +169,30 @@ public final class GroundState implements RangeState {
         }
     }
 
-    /** What the key, which must not be absent, holds that is at least as new as that version. */
-    public Fetched fetch(long cell, ItemName name, long version) {
+    /** The item at the key, which must not be absent, if there is one. */
+    public Fetched.Builder fetch(long cell, ItemName name) {
         Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
         byte[] row = pages.indexAt(cell, name).get(cell, name);
-        Note note = row == null ? notes.newest(cell, name, version) : null;
-        if (row != null) {
-            fetched.setItem(GroundRows.item(name, row));
-        } else if (note != null) {
-            fetched.setNote(note);
-        }
-        return fetched.build();
+        return row == null ? fetched : fetched.setItem(GroundRows.item(name, row));
+    }
+
+    /** Of the item at the key, which must not be absent; 0 if there is none. */
+    public long versionAt(long cell, ItemName name) {
+        return pages.indexAt(cell, name).version(cell, name);
+    }
+
+    /** For each of these names, its last note at any key, if that is above the version given. */
+    public Map<ItemName, Note> lastNotes(Map<ItemName, Long> after) {
+        return notes.last(after);
+    }
+
+    /** What a fetch says beside the note of an item that has left this place. */
+    public Fetched.Builder leftBehind(Place place, ItemName name) {
+        Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor).setSearched(Wire.of(span));
+        byte[] row = departures.get(place.getCell(), name);
+        return row == null || Rows.version(row, 0) < place.getVersion()
+                ? fetched
+                : fetched.setDeparted(GroundRows.item(name, row));
     }
 
     @Override
@@ -442,6 +459,7 @@ public final class GroundState implements RangeState {
             return;
         }
         notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0));
+        departures.add(cell, name, row, step.getVersion());
         notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());
     }
@@ -593,7 +611,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
-        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters);
+        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters, departures);
         boolean resident = stocktake == null || !stocktake.hasPart(from);
         span = new Span(span.start(), from);
         pageReads.cancel();

@@ -112,6 +112,14 @@ final class NotePage {
         return bytes.getLong(end + VERSION);
     }
 
+    long hash(int end) {
+        return bytes.getLong(end + HASH);
+    }
+
+    ItemName name(int end) {
+        return new ItemName(Arrays.copyOfRange(array(), previous(end), end - FIELD_BYTES));
+    }
+
     boolean isAt(int end, long cell, ItemName name) {
         return bytes.getLong(end + HASH) == name.hash()
                 && bytes.getLong(end + CELL) == cell

@@ -13,8 +13,9 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes in the order that they were made. There is no index by key: only a note at least as new as a given version ever
- * matters, and since versions follow time, those are among the last few.
+ * Notes in the order that they were made. There is no index: only notes at least as new as a given version ever matter,
+ * and since versions follow time, those are the last ones. For a step they are few. A fetch may be far behind, so it
+ * looks for all its names in one pass.
  *
  * <p>Each page is stored as one row at the series' key, under a name that no item can have.
  */
@@ -80,6 +81,15 @@ final class NoteSeries {
             }
         }
         return null;
+    }
+
+    /** Offers the pages that may have a note that is wanted, newest first. */
+    void search(LastNotes last) {
+        for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar > last.lowestBar(); i--) {
+            if (pages.get(i).highestVersion > last.lowestBar()) {
+                last.offer(pages.get(i));
+            }
+        }
     }
 
     /** Its number must be the highest yet. */

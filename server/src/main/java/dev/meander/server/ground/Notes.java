@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,13 @@ final class Notes {
             newest = note == null ? newest : note;
         }
         return newest;
+    }
+
+    /** For each of these names, its last note at any key, if that is above the version given. */
+    Map<ItemName, Note> last(Map<ItemName, Long> after) {
+        LastNotes last = new LastNotes(after);
+        series.forEach(each -> each.search(last));
+        return last.found;
     }
 
     /** Its number must be the highest yet. */

@@ -12,7 +12,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.Vicinity;
 import dev.meander.index.Searcher;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
@@ -293,14 +292,14 @@ public final class QueryService {
 
     private Message.@Nullable Builder fetch(FetchRequest request, HeldRanges ranges, boolean mayWait) {
         FetchReply.Builder reply = FetchReply.newBuilder();
+        Pursuit pursuit = new Pursuit(replicas, ranges, request.getPlacesList());
         int bytes = 0;
         for (Place place : request.getPlacesList()) {
             ItemName name = ItemName.of(place.getName());
             Key key = name.groundKey(place.getCell());
-            Replica replica = Span.GROUND.contains(key) ? replicas.owning(key) : null;
-            boolean leased = replica != null && replica.kind() == RangeKind.GROUND && ranges.isLeased(replica);
-            GroundState state = replica != null && leased ? ranges.hold(replica) : null;
-            Fetched fetched;
+            Replica replica = pursuit.leased(name, place.getCell());
+            GroundState state = replica == null ? null : ranges.hold(replica);
+            Fetched.Builder fetched;
             if (replica != null && state != null && state.partAt(key).index() == null && mayWait) {
                 ranges.want(replica, Span.of(key));
                 if (ranges.wanted().size() == MAX_FETCH_KEYS) {
@@ -310,19 +309,21 @@ public final class QueryService {
             } else if (!ranges.wanted().isEmpty()) {
                 continue;
             } else if (state != null && state.partAt(key).index() != null) {
-                fetched = state.fetch(place.getCell(), name, place.getVersion());
-            } else if (leased && mayWait) {
+                fetched = pursuit.read(state, name, place);
+            } else if (replica != null && mayWait) {
                 break;
             } else {
-                fetched = Fetched.newBuilder().setFailure(notHere(key)).build();
+                fetched = Fetched.newBuilder().setFailure(notHere(key));
             }
             if (request.getWithoutValues() && fetched.hasItem()) {
-                fetched = fetched.toBuilder()
-                        .setItem(fetched.getItem().toBuilder().clearValue())
-                        .build();
+                fetched.getItemBuilder().clearValue();
             }
-            reply.addResults(fetched);
-            bytes += fetched.getSerializedSize();
+            if (request.getWithoutValues() && fetched.hasDeparted()) {
+                fetched.getDepartedBuilder().clearValue();
+            }
+            Fetched result = fetched.build();
+            reply.addResults(result);
+            bytes += result.getSerializedSize();
             if (bytes > MAX_FETCH_BYTES) {
                 break;
             }

@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
@@ -14,13 +15,16 @@ import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
+import dev.meander.wire.Note;
 import dev.meander.wire.Patch;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +33,8 @@ class GroundStateTest {
     private static final long WEST = Geo.cell(0, 10);
     private static final long EAST = Geo.cell(0, 100);
 
-    private final GroundState ground = new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters());
+    private final GroundState ground =
+            new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters(), new Departures(0));
 
     GroundStateTest() {
         ground.loader().install();
@@ -57,7 +62,7 @@ class GroundStateTest {
 
         assertThat(step(east, forwarded(patch))).isEqualTo(Result.ARRIVED);
         assertThat(step(ground, patch.clone().clearArrive().clearPatch())).isEqualTo(Result.DONE);
-        assertThat(east.fetch(EAST, BIKE, 3).getItem().getValue()).isEqualTo(value);
+        assertThat(east.fetch(EAST, BIKE).getItem().getValue()).isEqualTo(value);
         assertThat(step(east, forwarded(patch))).isEqualTo(Result.DONE);
         // A deposed leader must not acknowledge the version that the patch had before it met a floor.
         assertThat(step(east, forwarded(patch.setVersion(2)))).isEqualTo(Result.SUPERSEDED);
@@ -96,8 +101,8 @@ class GroundStateTest {
         assertThat(step(ground, move)).isEqualTo(Result.NOT_HERE);
         assertThat(step(east, move)).isEqualTo(Result.ARRIVED);
         assertThat(step(ground, move.clearArrive())).isEqualTo(Result.DONE);
-        assertThat(ground.fetch(WEST, BIKE, 2).getNote().getToCell()).isEqualTo(EAST);
-        assertThat(east.fetch(EAST, BIKE, 2).getItem().getVersion()).isEqualTo(2);
+        assertThat(ground.lastNotes(Map.of(BIKE, 1L)).get(BIKE).getToCell()).isEqualTo(EAST);
+        assertThat(east.fetch(EAST, BIKE).getItem().getVersion()).isEqualTo(2);
     }
 
     @Test
@@ -137,19 +142,19 @@ class GroundStateTest {
         ground.save(new Changes());
         east.save(new Changes());
 
-        GroundState merged = new GroundState(Span.GROUND, ground.meta(), new Counters());
+        GroundState merged = new GroundState(Span.GROUND, ground.meta(), new Counters(), new Departures(0));
         merged.takeOver(ground, east);
         Changes changes = new Changes();
         merged.apply(
                 Command.newBuilder().setSteps(StepRequest.getDefaultInstance()).build(), changes);
         merged.save(changes);
         assertThat(changes.bytes()).isZero();
-        assertThat(merged.fetch(EAST, BIKE, 1).getNote().getVersion()).isEqualTo(3);
+        assertThat(merged.lastNotes(Map.of(BIKE, 1L)).get(BIKE).getVersion()).isEqualTo(3);
 
         long mark = merged.unforgottenMark();
         step(merged, arrive(4, 100).setOrigin(WEST));
         step(merged, arrive(5, 10).setOrigin(EAST));
-        assertThat(merged.fetch(EAST, BIKE, 1).getNote().getVersion()).isEqualTo(5);
+        assertThat(merged.lastNotes(Map.of(BIKE, 1L)).get(BIKE).getVersion()).isEqualTo(5);
         merged.apply(Command.newBuilder().setForget(mark).build(), changes);
         List<Long> versions = new ArrayList<>();
         merged.forEachNoteSince(0, NotePage.ALL_LAYERS, (page, end) -> versions.add(page.version(end)));
@@ -183,6 +188,26 @@ class GroundStateTest {
     }
 
     @Test
+    void theLastNotesOfManyNamesAreFoundHoweverLongAgoEachMoved() {
+        Map<ItemName, Long> first = new HashMap<>();
+        Map<ItemName, Long> last = new HashMap<>();
+        long version = 0;
+        for (int move = 0; move < 40; move++) {
+            for (int i = move; i < 100; i++) {
+                ItemName name = ItemName.of("bikes".getBytes(UTF_8), ("b" + i).getBytes(UTF_8));
+                Change.Builder step = arrive(++version, move).setName(name.toWire());
+                step(ground, move == 0 ? step : step.setOrigin(Geo.cell(0, move - 1)));
+                if (first.putIfAbsent(name, version) != null) {
+                    last.put(name, version);
+                }
+            }
+        }
+        assertThat(Maps.transformValues(ground.lastNotes(first), Note::getVersion))
+                .isEqualTo(last);
+        assertThat(ground.lastNotes(last)).isEmpty();
+    }
+
+    @Test
     void aSplitIntoManyPartsWritesEachNoteOnce() {
         step(ground, arrive(1, 10));
         for (int version = 2; version < 1000; version += 2) {
@@ -202,7 +227,8 @@ class GroundStateTest {
         assertThat(changes.bytes()).isBetween(noteBytes, noteBytes * 11 / 10);
         assertThat(notesSince(0)).hasSize(499).allMatch(version -> version % 2 == 0);
         assertThat(parts.getLast().noteBytes()).isEqualTo(noteBytes / 2);
-        assertThat(parts.getLast().fetch(EAST, BIKE, 1).getNote().getVersion()).isEqualTo(999);
+        assertThat(parts.getLast().lastNotes(Map.of(BIKE, 1L)).get(BIKE).getVersion())
+                .isEqualTo(999);
     }
 
     private Change.Builder forwarded(Change.Builder patch) {

@@ -99,7 +99,7 @@ class NewcomersTest {
     }
 
     private static GroundState unread(RangeMeta meta) {
-        return new GroundState(Span.GROUND, meta, new Counters());
+        return new GroundState(Span.GROUND, meta, new Counters(), new Departures(0));
     }
 
     private static Command arrival(long version, boolean fresh) {

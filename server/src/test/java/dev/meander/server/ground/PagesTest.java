@@ -109,8 +109,8 @@ class PagesTest {
                             .build(),
                     next);
         }
-        GroundState merged =
-                new GroundState(Span.GROUND, RangeState.merged(cold.state.meta(), right.meta()), new Counters());
+        GroundState merged = new GroundState(
+                Span.GROUND, RangeState.merged(cold.state.meta(), right.meta()), new Counters(), new Departures(0));
         merged.takeOver(cold.state, right);
 
         assertThat(merged.shed(Integer.MAX_VALUE, new Shortage(cold.durable, true, false, 1000, LATER)))
@@ -170,7 +170,8 @@ class PagesTest {
     }
 
     private static ColdRange loaded() {
-        GroundState state = new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters());
+        GroundState state =
+                new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters(), new Departures(0));
         state.loader().install();
         return new ColdRange(state);
     }

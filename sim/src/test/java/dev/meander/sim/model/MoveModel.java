@@ -5,6 +5,7 @@ import static dev.meander.sim.model.Rule.ARRIVAL_COMPLETE;
 import static dev.meander.sim.model.Rule.CHASE;
 import static dev.meander.sim.model.Rule.CHASE_ON;
 import static dev.meander.sim.model.Rule.CONFLICT_RECEIPT;
+import static dev.meander.sim.model.Rule.DEPARTED_ONLY_IF_SEARCHED;
 import static dev.meander.sim.model.Rule.LAST_STEP_COMPLETE;
 import static dev.meander.sim.model.Rule.ONE_CHANGE_AT_A_TIME;
 import static dev.meander.sim.model.Rule.RENUMBER;
@@ -44,9 +45,11 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
      */
     record Bounds(int keys, int writes, int forgettings, Focus focus) {}
 
-    /** What a search adds to the writes and their steps. All three together would be too many states. */
+    /** What a search adds to the writes and their steps. All together would be too many states. */
     enum Focus {
         QUERY,
+        /** A chase from any note, however old: the item may not have been in the query's answer when that began. */
+        OLD_NOTE,
         RETRIES,
         DEPOSED_LEADER
     }
@@ -86,13 +89,15 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
         }
         if (bounds.focus == Focus.QUERY) {
             query(now, moves);
+        } else if (bounds.focus == Focus.OLD_NOTE) {
+            chaseOldNote(now, moves);
         }
     }
 
     /** Whether the home is idle, and any query can get its copy with one more read. */
     static boolean isAtRest(State state) {
         Query query = state.query();
-        if (query == null || state.leader() != null) {
+        if (query == null || query.acknowledged() > 0 || state.leader() != null) {
             return state.leader() == null;
         }
         int key = state.home().last().to();
@@ -231,7 +236,7 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
         Change change = step.change();
         Slot.Stepped stepped = step.arrive()
                 ? slot.arrive(change.version(), rules)
-                : slot.depart(new Note(change.version(), change.to(), next.query != null), rules);
+                : slot.depart(new Note(change.version(), change.to(), next.query != null, slot.item()), rules);
         next.log(step.key(), stepped.slot());
         return stepped.answer();
     }
@@ -277,6 +282,38 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
         }
         if (query.unread().isEmpty() && lead != null) {
             now.ground().get(lead.to()).readable().forEach(slot -> chase(lead, slot, moves));
+        }
+    }
+
+    /** Such a query need not find the item, but any copy that it takes must be new enough. */
+    private void chaseOldNote(State now, Moves moves) {
+        Query query = now.query();
+        if (query == null) {
+            int acknowledged = Collections.max(now.acknowledged());
+            now.ground().stream()
+                    .flatMap(site -> site.readable().stream())
+                    .map(Slot::note)
+                    .filter(note -> note != null && note.to() != NOWHERE)
+                    .forEach(note -> moves.accept(
+                            "a chase begins", next -> next.query = new Query(Set.of(), note, Set.of(), acknowledged)));
+            return;
+        }
+        Note lead = Objects.requireNonNull(query.lead());
+        for (Slot slot : now.ground().get(lead.to()).readable()) {
+            Note note = slot.note();
+            if (slot.item() >= lead.version() || note == null || note.version() <= lead.version()) {
+                continue;
+            }
+            boolean trusted = query.searched().contains(lead.to()) || !rules.contains(DEPARTED_ONLY_IF_SEARCHED);
+            if (trusted && note.row() >= lead.version() && note.row() < query.acknowledged()) {
+                moves.accept("the chase takes the row that has left", next -> next.fault = Fault.STALE_COPY);
+            }
+            if (note.to() != NOWHERE) {
+                Set<Integer> searched = Set.copyOf(Sets.union(query.searched(), Set.of(lead.to())));
+                moves.accept(
+                        "the chase finds a note",
+                        next -> next.query = new Query(Set.of(), note, searched, query.acknowledged()));
+            }
         }
     }
 

@@ -28,6 +28,8 @@ enum Rule {
     CHASE(Fault.QUERY_MISSES),
     /** If it finds a newer note there, it goes on. */
     CHASE_ON(Fault.QUERY_MISSES),
+    /** It takes the row that has left a key only if it has seen an earlier note of that range. */
+    DEPARTED_ONLY_IF_SEARCHED(Fault.STALE_COPY),
     /** A note outlasts the queries that began before it was complete. */
     RETAIN_NOTES(Fault.QUERY_MISSES),
     /** A write's receipt answers its retries. */
@@ -42,7 +44,7 @@ enum Rule {
     VERSION_ABOVE_STAMP(Fault.JUDGED_TWICE);
 
     enum Fault {
-        /** A replica that may answer shows a copy older than an acknowledged write. */
+        /** A replica that may answer shows, or a chase takes, a copy older than an acknowledged write. */
         STALE_COPY,
         /** The home is idle, and the ground does not hold exactly what its row says. */
         GROUND_DIFFERS,

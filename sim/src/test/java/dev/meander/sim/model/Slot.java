@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 record Slot(int item, @Nullable Note note, int floor) {
     static final Slot EMPTY = new Slot(0, null, 0);
 
-    /** A {@code young} note was not complete when the query began. Replies carry only those. */
-    record Note(int version, int to, boolean young) {}
+    /** A {@code young} note was not complete when the query began. Replies carry at least those. {@code row} is the version that left. */
+    record Note(int version, int to, boolean young, int row) {}
 
     enum Answer {
         TAKEN,
@@ -54,7 +54,7 @@ record Slot(int item, @Nullable Note note, int floor) {
     }
 
     Slot withYoungNote() {
-        return note == null ? this : new Slot(item, new Note(note.version, note.to, true), floor);
+        return note == null ? this : new Slot(item, new Note(note.version, note.to, true, note.row), floor);
     }
 
     Slot withFloor(int version) {

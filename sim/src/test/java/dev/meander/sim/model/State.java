@@ -61,8 +61,17 @@ record State(
     /** A step that a leader waits for, and the ground's answer once that has applied it. */
     record Turn(Step step, Slot.@Nullable Answer answer) {}
 
-    /** A query over all keys that has no copy yet, and the newest note that it has seen. */
-    record Query(Set<Integer> unread, Slot.@Nullable Note lead) {}
+    /**
+     * A query over all keys that has no copy yet, and the newest note that it has seen.
+     *
+     * @param searched the keys at which its chase has found a note
+     * @param acknowledged the newest version that was acknowledged when it began
+     */
+    record Query(Set<Integer> unread, Slot.@Nullable Note lead, Set<Integer> searched, int acknowledged) {
+        Query(Set<Integer> unread, Slot.@Nullable Note lead) {
+            this(unread, lead, Set.of(), 0);
+        }
+    }
 
     /** The next state, while it is being made. */
     static final class Draft {

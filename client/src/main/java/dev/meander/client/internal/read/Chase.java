@@ -2,12 +2,16 @@ package dev.meander.client.internal.read;
 
 import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Note;
 import dev.meander.wire.Place;
@@ -20,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the items of which a query has seen a note but no copy, since they may have moved into ground already read.
+ *
+ * <p>An item may leave each key before the fetch comes. The row that it left there is a right answer only if it left
+ * after the query began, and a note does not show that, since windows reach further back. But once a leased replica has
+ * given the item's last note in its range, every later departure from that range is known to be that late. So a chase ends
+ * at the latest when it comes to a range for the second time, as long as the server still has the row.
  */
 final class Chase extends Fetch {
     private static final int MAX_NOTES = 500_000;
@@ -27,6 +36,13 @@ final class Chase extends Fetch {
     private final SearchSpec search;
     private final Results results;
     private final Map<ItemName, Note> newest = new LinkedHashMap<>();
+
+    /** Where each item has been looked for and not found. */
+    private final SetMultimap<ItemName, Span> searched = HashMultimap.create();
+
+    /** Whether the last result only led on. */
+    private boolean ledOn;
+
     private List<Chunk> caught = new ArrayList<>();
     private Runnable onEnd = () -> {};
     private final NoteWindow window;
@@ -71,7 +87,8 @@ final class Chase extends Fetch {
     }
 
     private void follow(ItemName name, Note note) {
-        if (!note.getDeleted() && results.area().contains(note.getToLat(), note.getToLon())) {
+        ledOn = !note.getDeleted() && results.area().contains(note.getToLat(), note.getToLon());
+        if (ledOn) {
             trace.chased();
             want(
                     name,
@@ -86,8 +103,10 @@ final class Chase extends Fetch {
     @Override
     boolean settle(Want want, Fetched fetched) {
         long version = want.place.getVersion();
-        if (fetched.hasItem() && fetched.getItem().getVersion() >= version) {
-            WireItem item = fetched.getItem();
+        ledOn = false;
+        WireItem item =
+                itemOf(want, fetched, searched.get(want.name).stream().anyMatch(span -> span.contains(want.key)));
+        if (item != null) {
             if (results.area().contains(item.getLat(), item.getLon())
                     && search.criteria.where().matches(item.getAttributes())) {
                 caught.add(Chunk.of(want.name, item, search.values, search.attributes));
@@ -95,7 +114,11 @@ final class Chase extends Fetch {
             return true;
         }
         if (fetched.hasNote() && fetched.getNote().getVersion() >= version) {
+            if (fetched.hasSearched()) {
+                searched.put(want.name, Wire.span(fetched.getSearched()));
+            }
             follow(want.name, fetched.getNote());
+            missed(want.name);
             return true;
         }
         if (fetched.getFloor() < version) {
@@ -108,6 +131,13 @@ final class Chase extends Fetch {
         keptNanos = Math.min(
                 keptNanos, route == null ? 0 : USABLE_RETENTION * route.range().getRetentionMs() * 1e6);
         return true;
+    }
+
+    @Override
+    void settledOne() {
+        if (!ledOn) {
+            super.settledOne();
+        }
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.meander.client.internal.read;
 
 import static dev.meander.protocol.RequestLimits.MAX_PLACES;
 
+import dev.meander.client.ErrorCode;
+import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Replicas.Plan;
 import dev.meander.client.internal.routing.Replicas.Routed;
@@ -15,10 +17,12 @@ import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeHint;
+import dev.meander.wire.WireItem;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads single keys of the ground, for as long as any is unsettled. */
 abstract class Fetch extends GroundRead<Fetch.Batch> {
@@ -66,6 +70,27 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
 
     /** Called once a reply's results have all been offered. */
     void replyDone() {}
+
+    /**
+     * The item, if the result has it in the version wanted or a newer one.
+     *
+     * @param current whether that version is known to have been the item's latest at some time since the call began
+     */
+    static @Nullable WireItem itemOf(Want want, Fetched fetched, boolean current) {
+        if (fetched.hasItem() && fetched.getItem().getVersion() >= want.place.getVersion()) {
+            return fetched.getItem();
+        }
+        return current && fetched.hasDeparted() ? fetched.getDeparted() : null;
+    }
+
+    /** A server has answered, and the item had gone. If the time runs out soon after that, no range is to blame. */
+    final void missed(ItemName name) {
+        long soonNanos = cluster.loop.nanos() + options.timeout().toNanos() / 2;
+        scope.reword(
+                error -> error.code() == ErrorCode.UNAVAILABLE && nanosLeft() <= 0 && cluster.loop.nanos() < soonNanos
+                        ? Errors.onLoop(ErrorCode.UNAVAILABLE, "the time ran out while " + name + " kept moving on")
+                        : error);
+    }
 
     final void want(ItemName name, Place place) {
         wants.add(new Want(name, place));

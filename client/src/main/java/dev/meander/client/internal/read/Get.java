@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks an item's home where it is, and reads it there; starts again if it has moved on meanwhile. */
+/** Asks an item's home where it is, and reads it there, or the row that it has left there. Starts again if neither is to be had. */
 public final class Get extends Operation {
     private final ItemName name;
     private final Consumer<Optional<Item>> onItem;
@@ -40,11 +40,6 @@ public final class Get extends Operation {
                 item.getVersion(),
                 Attributes.fields(attributes, 0, attributes.length),
                 Attributes.timeLeft(attributes, 0, attributes.length, scope.cluster.peers.timeMillis()));
-    }
-
-    /** Whether the key still holds what its home spoke of, or something newer. */
-    static boolean isThere(Fetch.Want want, Fetched fetched) {
-        return fetched.hasItem() && fetched.getItem().getVersion() >= want.place.getVersion();
     }
 
     @Override
@@ -72,7 +67,10 @@ public final class Get extends Operation {
 
                 @Override
                 boolean settle(Want want, Fetched fetched) {
-                    found = isThere(want, fetched) ? fetched.getItem() : null;
+                    found = itemOf(want, fetched, true);
+                    if (found == null && fetched.hasNote()) {
+                        missed(name);
+                    }
                     return true;
                 }
 

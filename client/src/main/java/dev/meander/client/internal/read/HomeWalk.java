@@ -151,8 +151,9 @@ final class HomeWalk {
 
         @Override
         boolean settle(Want want, Fetched fetched) {
-            if (Get.isThere(want, fetched)) {
-                items.add(Get.item(scope, want.name, fetched.getItem()));
+            WireItem item = itemOf(want, fetched, true);
+            if (item != null) {
+                items.add(Get.item(scope, want.name, item));
             } else {
                 moved.add(want.name);
             }
