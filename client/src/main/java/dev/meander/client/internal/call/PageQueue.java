@@ -121,7 +121,7 @@ public final class PageQueue<T> implements Pages<T> {
         serve();
     }
 
-    @SuppressWarnings("OptionalEquality") // the very page
+    @SuppressWarnings({"OptionalEquality", "ReferenceEquality"}) // the very page
     private static <T> boolean holds(CompletableFuture<Optional<T>> done, Optional<T> page) {
         return !done.isCompletedExceptionally() && done.join() == page;
     }
