@@ -3,6 +3,7 @@ package dev.meander.server;
 import static dev.meander.server.base.Counters.Event.CALLS_RELAYED;
 
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -12,9 +13,14 @@ import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Passes a call on to a server that its sender cannot reach, and the reply back. */
 final class Relay {
+    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
+
     /** No sender waits longer. */
     private static final long MAX_BYTES = 32 << 20;
 
@@ -24,7 +30,11 @@ final class Relay {
     private static final long IDLE_NANOS = 60_000_000_000L;
 
     /** A time in which a node has answered clients through this one. */
-    private record Spell(long firstNanos, long lastNanos) {}
+    private record Spell(long firstNanos, long lastNanos) {
+        boolean isLasting() {
+            return lastNanos - firstNanos > LASTING_NANOS;
+        }
+    }
 
     private final Services services;
     /** On links of their own, since those that two servers share take a client's request for a reply. */
@@ -45,7 +55,8 @@ final class Relay {
         long node = request.getRelayTo();
         String address = services.addressOf(node);
         boolean fromClient = request.hasWrite() || request.hasLocate() || request.hasDrop();
-        if (!fromClient && !request.hasStep() && !request.hasPing()) {
+        Message.Builder body = bodyOf(request);
+        if (body == null) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a request to pass on: " + request.getBodyCase()));
             return;
         }
@@ -55,13 +66,19 @@ final class Relay {
             return;
         }
         int size = CALL_BYTES + request.getSerializedSize();
+        if (size > Link.MAX_MESSAGE_BYTES) {
+            // With this server's own fields it might not fit a frame, which would close a link that others' calls
+            // share.
+            reply.accept(Wire.failed(Failure.Code.TOO_LARGE, "the request is too large to pass on"));
+            return;
+        }
         bytes += size;
         closeNanos = services.loop().nanos() + IDLE_NANOS;
         services.counters().count(CALLS_RELAYED);
         calls.setCluster(reply.cluster());
         calls.call(
                 address,
-                request.toBuilder().clearRelayTo(),
+                body.setVersion(reply.version()),
                 services.map().failover().callNanos(),
                 answer -> {
                     bytes -= size;
@@ -69,17 +86,39 @@ final class Relay {
                     if (answered && fromClient) {
                         // The client stamps its writes by the clock in this reply.
                         services.clock().observe(answer.getClock());
-                        long now = services.loop().nanos();
-                        served.merge(node, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
+                        served(node, address, reply.link());
                     }
                     reply.accept(answer.toBuilder().setRelayTo(answered ? node : 0));
                 });
     }
 
+    /** The far server takes every other field for this one's word, the cluster version above all. Null if it may not pass. */
+    private static Message.@Nullable Builder bodyOf(Message request) {
+        Message.Builder own = Message.newBuilder();
+        return switch (request.getBodyCase()) {
+            case WRITE -> own.setWrite(request.getWrite());
+            case LOCATE -> own.setLocate(request.getLocate());
+            case DROP -> own.setDrop(request.getDrop());
+            case STEP -> own.setStep(request.getStep());
+            case PING -> own.setPing(request.getPing());
+            default -> null;
+        };
+    }
+
+    private void served(long node, String address, Link client) {
+        long now = services.loop().nanos();
+        Spell before = served.getOrDefault(node, new Spell(now, now));
+        Spell spell = new Spell(before.firstNanos, now);
+        served.put(node, spell);
+        if (spell.isLasting() && !before.isLasting()) {
+            LOG.info("Passing the calls of the client at {} on to {}", client.remoteAddress(), address);
+        }
+    }
+
     /** The servers that clients keep reaching through this one. One call may only have met a server as it woke. */
     List<Long> servedForClients() {
         return served.entrySet().stream()
-                .filter(entry -> entry.getValue().lastNanos - entry.getValue().firstNanos > LASTING_NANOS)
+                .filter(entry -> entry.getValue().isLasting())
                 .map(Map.Entry::getKey)
                 .toList();
     }

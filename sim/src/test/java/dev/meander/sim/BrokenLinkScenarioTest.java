@@ -15,9 +15,11 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
+import dev.meander.wire.ClusterStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -80,8 +82,9 @@ class BrokenLinkScenarioTest {
         Runnable heal = cut(cut, stage.client.computer, List.of(homeLeader));
         writesGoOn();
         assertThat(stage.client.readNow(Question.get(bike(0))).hits()).hasSize(1);
-        assertThat(stage.problems())
-                .contains("Broken links, which writes go around: some clients to " + homeLeader + ".");
+        assertThat(notices())
+                .containsExactly("Broken links, which writes go around: some clients to " + homeLeader + ".");
+        assertThat(stage.problems()).as("what `status --wait` waits out").isEmpty();
         heals(heal);
     }
 
@@ -107,8 +110,9 @@ class BrokenLinkScenarioTest {
         assertThat(stage.problems())
                 .containsExactly("Servers that stall, so that writes go around them: " + homeLeader + ".");
         assertThat(write(10)).allMatch(Outcome::saved);
-        assertThat(stage.problems())
+        assertThat(notices())
                 .containsExactly("Broken links, which writes go around: some clients to " + homeLeader + ".");
+        assertThat(stage.problems()).isEmpty();
         heals(heal);
     }
 
@@ -120,6 +124,7 @@ class BrokenLinkScenarioTest {
         assertThat(stage.cluster.total("elections_won")).isEqualTo(elections);
         assertThat(stage.cluster.total("detours")).isZero();
         assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Broken links"));
+        assertThat(notices()).noneMatch(notice -> notice.startsWith("Broken links"));
         thaws.forEach(Runnable::run);
         stage.finish();
     }
@@ -152,7 +157,16 @@ class BrokenLinkScenarioTest {
         assertThat(write(6)).allMatch(Outcome::saved);
         assertThat(stage.cluster.total("calls_relayed")).isEqualTo(relayed);
         assertThat(stage.problems()).isEmpty();
+        assertThat(notices()).isEmpty();
         stage.finish();
+    }
+
+    private List<String> notices() {
+        CompletableFuture<ClusterStatus> status = stage.client.client.status();
+        stage.cluster.await("a status", 11, status::isDone);
+        return status.join().getNoticesList().stream()
+                .map(ClusterStatus.Problem::getWhat)
+                .toList();
     }
 
     /** Ten new items a second. */

@@ -60,7 +60,10 @@ record Links(Outages outages) {
                 outages.probes().search(place);
             });
             Tasks.sleep(Duration.ofMillis(500));
-            problems.addAll(outages.watcher().problems());
+            problems.addAll(
+                    caller.equals(BrokenLink.CLIENTS)
+                            ? outages.watcher().notices()
+                            : outages.watcher().problems());
             link = new BrokenLink(caller, called, start, outages.recorder().now(), List.copyOf(problems));
         } while (link.end() - start < (link.isNamed() ? LEAST : BrokenLink.NOTICE).toNanos());
         outages.rig().heal(random.nextBoolean());

@@ -22,6 +22,7 @@ public final class Watcher implements AutoCloseable {
     private final Crew crew = new Crew(0);
     private final Map<String, Long> ids = new ConcurrentHashMap<>();
     private volatile List<String> problems = List.of();
+    private volatile List<String> notices = List.of();
 
     /** Closes the client when it is closed. */
     public Watcher(Recorder recorder, MeanderClient client) {
@@ -36,6 +37,9 @@ public final class Watcher implements AutoCloseable {
             ClusterStatus status = client.status();
             recorder.add(layout(status));
             problems = status.getProblemsList().stream()
+                    .map(ClusterStatus.Problem::getWhat)
+                    .toList();
+            notices = status.getNoticesList().stream()
                     .map(ClusterStatus.Problem::getWhat)
                     .toList();
             if (status.getCurrent()) {
@@ -77,6 +81,11 @@ public final class Watcher implements AutoCloseable {
     /** What the last status said was wrong. */
     public List<String> problems() {
         return problems;
+    }
+
+    /** What else the last status that came has pointed out. */
+    public List<String> notices() {
+        return notices;
     }
 
     public String trouble() {

@@ -13,13 +13,14 @@ final class Detours {
 
     private final Set<String> stallingServers = new LinkedHashSet<>();
     private final Set<String> brokenLinks = new LinkedHashSet<>();
+    private final Set<String> clientsLinks = new LinkedHashSet<>();
 
     void add(End from, End to) {
         End worse = from.stalled > to.stalled ? from : to;
         if (worse.stalled >= Stalls.NOTABLE) {
             stallingServers.add(worse.name);
         } else {
-            brokenLinks.add(from.name + " to " + to.name);
+            (from.equals(CLIENTS) ? clientsLinks : brokenLinks).add(from.name + " to " + to.name);
         }
     }
 
@@ -27,6 +28,12 @@ final class Detours {
         return List.copyOf(stallingServers);
     }
 
+    /** These rest on the clients' word alone. */
+    List<String> clientsLinks() {
+        return List.copyOf(clientsLinks);
+    }
+
+    /** Between servers. */
     List<String> brokenLinks() {
         return List.copyOf(brokenLinks);
     }

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 /** What is wrong with a cluster, worst first, and what to do about it. */
 final class Problems {
     private static final int NAMED = 8;
+    private static final String BROKEN_LINKS = "Broken links, which writes go around";
 
     private final Policy policy;
     private final Detours detours;
@@ -66,6 +67,16 @@ final class Problems {
     List<Problem> ofDisks() {
         addDiskProblems();
         return problems;
+    }
+
+    /** No problem of the cluster's: any token can ask for a way round, and a problem would hold up a rolling restart. */
+    List<Problem> noticesOfClients() {
+        return detours.clientsLinks().isEmpty()
+                ? List.of()
+                : List.of(
+                        problem(
+                                BROKEN_LINKS + ": " + some(detours.clientsLinks()) + ".",
+                                "The servers that pass the calls on log a client's address. Check the network and its firewalls there, and whether that client is overloaded."));
     }
 
     DiskState diskOf(long node) {
@@ -215,8 +226,8 @@ final class Problems {
                 "Look for a lack of processor time or of memory there. Their logs say where they stood still.");
         add(
                 detours.brokenLinks(),
-                "Broken links, which writes go around",
-                "Calls on them go unanswered, though the servers at their ends do not stall. Check the network and its firewalls, and whether the clients named are overloaded.");
+                BROKEN_LINKS,
+                "Calls on them go unanswered, though the servers at their ends do not stall. Check the network and its firewalls.");
         add(inState(nodes, "full"), "Servers whose disks are full", "Free some space, or add servers.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
     }

@@ -81,6 +81,7 @@ final class StatusReport {
                 .setServing(serving)
                 .setSettled(serving && planned)
                 .addAllProblems(problems.list(status.getNodesList(), tiled))
+                .addAllNotices(problems.noticesOfClients())
                 .build();
     }
 
