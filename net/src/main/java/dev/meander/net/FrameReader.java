@@ -33,10 +33,10 @@ final class FrameReader {
 
     /** The next payload, or null once all of {@code in} is consumed without completing one. */
     byte @Nullable [] next(ByteBuf in, int maxBytes) throws BadFrameException {
-        if (!readHeader(in)) {
+        int length = length(in);
+        if (length < 0) {
             return null;
         }
-        int length = (int) (header >>> 32) & FrameWriter.MAX_PAYLOAD_BYTES;
         if (length > maxBytes) {
             throw new BadFrameException(
                     Failure.Code.TOO_LARGE, "a frame of " + length + " bytes is over the limit of " + maxBytes);
@@ -51,15 +51,29 @@ final class FrameReader {
             return null;
         }
         byte[] whole = payload;
-        payload = EMPTY;
-        filled = 0;
-        headerBytes = 0;
+        clear();
         crc.reset();
         crc.update(whole, 0, length);
         if ((int) crc.getValue() != (int) header) {
             throw new BadFrameException(Failure.Code.INVALID, "a frame's checksum does not match its content");
         }
         return whole;
+    }
+
+    /** Of the payload that is coming, or -1 if its header is not whole yet. Consumes no more than the header. */
+    int length(ByteBuf in) throws BadFrameException {
+        return readHeader(in) ? (int) (header >>> 32) & FrameWriter.MAX_PAYLOAD_BYTES : -1;
+    }
+
+    /** Forgets the frame that has begun, if any. */
+    void clear() {
+        payload = EMPTY;
+        filled = 0;
+        headerBytes = 0;
+    }
+
+    int heldBytes() {
+        return payload.length;
     }
 
     boolean isInsideFrame() {

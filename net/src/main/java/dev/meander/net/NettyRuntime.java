@@ -254,13 +254,13 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     /** May be called from any thread. */
     @Override
     public void listen(String address, Link.Handler handler) {
-        listen(address, handler, Occupancy.ofThisProcess());
+        listen(address, handler, Occupancy.ofThisProcess(security.requiresToken()));
     }
 
     @Override
     public void listen(
             String address, Link.Handler handler, int readThreads, Function<Loop, Link.Handler> readHandler) {
-        listen(address, handler, Occupancy.ofThisProcess(), readThreads, readHandler);
+        listen(address, handler, Occupancy.ofThisProcess(security.requiresToken()), readThreads, readHandler);
     }
 
     void listen(String address, Link.Handler handler, Occupancy occupancy) {
@@ -285,11 +285,8 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (occupancy.enter(channel)) {
-                            channel.pipeline().addLast(SocketLink.accepted(loop, security, handler, shared));
-                        } else {
-                            Sockets.close(channel);
-                        }
+                        occupancy.enter(channel);
+                        channel.pipeline().addLast(SocketLink.accepted(loop, security, handler, shared));
                     }
                 })
                 .register()

@@ -1,7 +1,9 @@
 package dev.meander.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one link's frames in pooled buffers until the end of the loop's pass. */
@@ -17,6 +19,9 @@ final class Outbox {
     private int gatheredBytes;
     private int lastFlushBytes;
     private boolean queued;
+
+    private Runnable onChange = () -> {};
+    private boolean awaitsDrain;
 
     Outbox(PassLoop loop, Channel channel) {
         this.loop = loop;
@@ -58,7 +63,28 @@ final class Outbox {
             lastFlushBytes = gatheredBytes;
             gatheredBytes = 0;
             channel.flush();
+            onChange.run();
         }
+    }
+
+    /** The task runs after each flush, and when what {@link #unsentBytes} has counted is sent. */
+    void watch(Runnable onChange) {
+        this.onChange = onChange;
+    }
+
+    /** What the socket has been given and has not taken. */
+    long unsentBytes() {
+        ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
+        long bytes = waiting == null ? 0 : waiting.totalPendingWriteBytes();
+        if (bytes > 0 && !awaitsDrain) {
+            awaitsDrain = true;
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                    .addListener(sent -> loop.defer(() -> {
+                        awaitsDrain = false;
+                        onChange.run();
+                    }));
+        }
+        return bytes;
     }
 
     private void handOver() {

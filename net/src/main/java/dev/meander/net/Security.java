@@ -9,6 +9,7 @@ import dev.meander.net.FrameReader.BadFrameException;
 import dev.meander.protocol.Link.Access;
 import dev.meander.wire.Failure;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.OptionalSslHandler;
@@ -150,7 +151,12 @@ public final class Security {
     void secureAccepted(Channel channel) {
         if (serving != null) {
             // A caller without TLS gets as far as admit(), to be told what it lacks.
-            channel.pipeline().addFirst(new OptionalSslHandler(serving.links));
+            channel.pipeline().addFirst(new OptionalSslHandler(serving.links) {
+                @Override
+                protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
+                    return new TlsHandler(tls, context.alloc());
+                }
+            });
         }
     }
 

@@ -70,12 +70,28 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private @Nullable Channel channel;
     private @Nullable Outbox outbox;
     private @Nullable Future<?> greetingTimer;
+
+    /** Only an accepted link of a client has these. */
+    private LinkMemory.@Nullable Share frameShare;
+
+    private LinkMemory.@Nullable Share bufferShare;
+
+    /** Only a link that a client has dialled has this. */
+    private @Nullable LargeReplies largeReplies;
+
     private String lastFailure = "closed by the other end";
 
     static SocketLink dialled(PassLoop loop, Security security, Handler handler, Protocol protocol, boolean forReads) {
         SocketLink link = new SocketLink(loop, security, handler, null, forReads);
         link.protocol = protocol;
+        if (protocol == Protocol.CLIENT) {
+            link.drawOn(ReplyRoom.OF_THIS_PROCESS);
+        }
         return link;
+    }
+
+    void drawOn(ReplyRoom room) {
+        largeReplies = new LargeReplies(loop, room, this);
     }
 
     static SocketLink accepted(PassLoop loop, Security security, Handler handler, Listener listener) {
@@ -128,6 +144,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     @Override
     public long quietNanos() {
+        if (largeReplies != null && largeReplies.isWaiting()) {
+            return 0;
+        }
         return state == State.OPEN && reader.isInsideFrame() ? System.nanoTime() - readNanos : Long.MAX_VALUE;
     }
 
@@ -165,6 +184,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         stopGreetingTimer();
         unread.forEach(ByteBuf::release);
         unread.clear();
+        if (largeReplies != null) {
+            largeReplies.close();
+        }
+        reader.clear();
+        countFrame();
         loop.defer(() -> handler.closed(this, reason));
         if (outbox != null) {
             outbox.flush();
@@ -220,12 +244,17 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        countBuffers();
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (accepted && state == State.OPEN) {
             boolean writable = context.channel().isWritable();
             context.channel().config().setAutoRead(writable);
             if (writable) {
-                loop.defer(this::readFrames);
+                loop.defer(this::resume);
             }
         }
     }
@@ -233,6 +262,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         close(lastFailure);
+        countBuffers();
     }
 
     @Override
@@ -244,14 +274,31 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         Sockets.close(context.channel());
     }
 
+    /** Goes on with the input that has had to wait. */
+    void resume() {
+        if (!accepted && state == State.OPEN) {
+            readNanos = System.nanoTime();
+            requireNonNull(channel).config().setAutoRead(true);
+        }
+        readFrames();
+        countBuffers();
+    }
+
     private void readFrames() {
         try {
             while (!unread.isEmpty() && !(accepted && state == State.OPEN && !writable())) {
+                if (largeReplies != null
+                        && state == State.OPEN
+                        && !largeReplies.admits(reader.length(unread.element()))) {
+                    requireNonNull(channel).config().setAutoRead(false);
+                    return;
+                }
                 int limit = state == State.OPEN ? FrameWriter.MAX_PAYLOAD_BYTES : MAX_GREETING_BYTES;
                 byte[] payload = reader.next(unread.element(), limit);
                 if (!unread.element().isReadable()) {
                     unread.remove().release();
                 }
+                countFrame();
                 if (payload == null) {
                     continue;
                 }
@@ -262,6 +309,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
                         deliver(request);
                     }
                 } else if (state == State.OPEN) {
+                    if (largeReplies != null) {
+                        largeReplies.arrived();
+                    }
                     deliver(FrameReader.parse(payload));
                 } else if (accepted) {
                     admit(greeting(payload));
@@ -301,7 +351,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         version = Compatibility.agree(greeting);
         boolean node = security.requiresToken() && proved == Access.PEER;
         Occupancy occupancy = requireNonNull(listener).occupancy;
-        if (!node && !occupancy.hasRoomForClients()) {
+        if (!occupancy.accept(socket, node)) {
             throw new BadFrameException(Failure.Code.OVERLOADED, occupancy.refusal());
         }
         ReadThreads.Reader thread =
@@ -332,8 +382,54 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     private void welcome(Access proved) {
+        if (protocol != Protocol.SERVERS || proved != Access.PEER) {
+            Occupancy occupancy = requireNonNull(listener).occupancy;
+            frameShare = occupancy.frames.share(() -> onLoop(this::dropForFrames));
+            bufferShare = occupancy.buffers.share(() -> onLoop(this::dropForBuffers));
+            requireNonNull(outbox).watch(this::countBuffers);
+        }
         write(Message.newBuilder().setVersion(version).build());
         open(proved);
+    }
+
+    private void countFrame() {
+        if (frameShare != null) {
+            frameShare.set(reader.heldBytes());
+        }
+    }
+
+    private void countBuffers() {
+        if (bufferShare == null) {
+            return;
+        }
+        Channel socket = requireNonNull(channel);
+        long bytes = socket.isActive() ? requireNonNull(outbox).unsentBytes() + TlsHandler.heldBytes(socket) : 0;
+        if (!unread.isEmpty()) {
+            bytes += unread.stream().mapToLong(ByteBuf::capacity).sum();
+        }
+        bufferShare.set(bytes);
+    }
+
+    /** At once if it can be, since one pass of the loop may read from thousands of links. */
+    private void onLoop(Runnable task) {
+        if (loop.inEventLoop()) {
+            task.run();
+        } else if (!loop.isShuttingDown()) {
+            loop.deferFromOutside(task);
+        }
+    }
+
+    private void dropForFrames() {
+        if (state == State.OPEN) {
+            refuse(
+                    Failure.Code.OVERLOADED,
+                    "unfinished frames fill the server's memory for them, and this link's is the oldest");
+        }
+    }
+
+    private void dropForBuffers() {
+        close("unsent replies fill the server's memory for them, and this link's are the oldest");
+        Sockets.abort(requireNonNull(channel));
     }
 
     private void greeted(Message answer) {

@@ -6,6 +6,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -102,6 +103,13 @@ final class Sockets {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failure to close.
     static void close(Channel channel) {
         channel.close();
+    }
+
+    /** Closes at once and drops what is unsent, where TLS would wait to say goodbye. From any thread. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    static void abort(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        (first == null ? channel : first).close();
     }
 
     private interface Options {

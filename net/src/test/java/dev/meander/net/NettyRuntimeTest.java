@@ -264,7 +264,7 @@ class NettyRuntimeTest {
     @Test
     void connectionsPastTheLimitAreRefusedUntilOneCloses() throws Exception {
         int port = Probe.freePort();
-        server.run(() -> server.runtime.listen("127.0.0.1:" + port, server, new Occupancy(2)));
+        server.run(() -> server.runtime.listen("127.0.0.1:" + port, server, new Occupancy(2, 2, 1 << 20, 1 << 20)));
         Link first = client.open(port);
         client.open(port);
         client.dial(port);
