@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks an answer. Starts before the first item. Only {@link #id}, {@link #value}, {@link #fields} and {@link #item} allocate for each
- * item.
+ * item, and {@link #bytes} where values have hundreds of bytes.
  */
 public final class Cursor {
     private final List<Chunk> chunks;
@@ -30,6 +30,9 @@ public final class Cursor {
     private int tailAt;
     private int valueAt;
 
+    /** This item's id and value, if they have been asked for and its chunk is bulky. */
+    private byte @Nullable [] copy;
+
     Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre, long readMillis) {
         this.readMillis = readMillis;
         this.chunks = chunks;
@@ -39,6 +42,7 @@ public final class Cursor {
 
     /** Moves to the next item; false when there is none. */
     public boolean next() {
+        copy = null;
         if (leftInChunk > 0) {
             leftInChunk--;
             tailAt += chunk().tailBytes(row);
@@ -87,11 +91,17 @@ public final class Cursor {
 
     /** The array that holds this item's id (UTF-8) and value, not to be changed. It differs from item to item. */
     public byte[] bytes() {
-        return chunk().whole();
+        if (!chunk().isBulky()) {
+            return chunk().whole();
+        }
+        if (copy == null) {
+            copy = chunk().idAndValue(row, tailAt, valueAt);
+        }
+        return copy;
     }
 
     public int idOffset() {
-        return chunk().idInWhole(row, tailAt);
+        return chunk().isBulky() ? 0 : chunk().idInWhole(row, tailAt);
     }
 
     public int idLength() {
@@ -99,7 +109,7 @@ public final class Cursor {
     }
 
     public int valueOffset() {
-        return chunk().valueInWhole(valueAt);
+        return chunk().isBulky() ? idLength() : chunk().valueInWhole(valueAt);
     }
 
     public int valueLength() {

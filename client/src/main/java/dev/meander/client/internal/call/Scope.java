@@ -54,6 +54,7 @@ public final class Scope {
     private final Group group;
     private final Consumer<MeanderException> onFailure;
     private long heldBytes;
+    private long nameBytes;
     private long deadlineNanos;
     private int parts;
     private boolean admitted;
@@ -123,19 +124,25 @@ public final class Scope {
 
     /** Counts memory until the call ends, and fails the call if there is none. */
     public void hold(long bytes) {
+        holdInAll(heldBytes + bytes);
+    }
+
+    /** Likewise, in place of what has been counted so far. */
+    public void holdInAll(long bytes) {
         if (ended) {
             return;
         }
         long counted = countedBytes();
-        heldBytes += bytes;
-        long all = countedBytes() == 0 ? 0 : group.usage.answerBytes.addAndGet(heldBytes - counted);
+        heldBytes = bytes;
+        long more = countedBytes() - counted;
+        long all = more == 0 ? 0 : group.usage.answerBytes.addAndGet(more);
         long limit = options.maxAnswerBytes();
         if (heldBytes > limit) {
             fail(Errors.onLoop(
                     ErrorCode.TOO_LARGE,
                     "the answer is over the limit of " + limit
                             + " bytes (maxAnswerBytes); stream it unsorted, or ask for fewer items"));
-        } else if (countedBytes() > 0 && all > limit) {
+        } else if (more > 0 && all > limit) {
             fail(Errors.onLoop(
                     ErrorCode.OVERLOADED, "other large answers take up this client's memory (maxAnswerBytes)"));
         }
@@ -150,6 +157,25 @@ public final class Scope {
             table.release();
         };
         return table;
+    }
+
+    /** Counts what its table of names takes now, and fails the call if that is too much. */
+    public void holdNames(long bytes) {
+        if (ended || bytes <= Math.max(nameBytes, options.pageBytes())) {
+            return;
+        }
+        long all = group.usage.nameBytes.addAndGet(bytes - nameBytes);
+        nameBytes = bytes;
+        long limit = Math.max(options.maxAnswerBytes(), group.usage.leastNameBytes);
+        if (bytes > limit) {
+            fail(Errors.onLoop(
+                    ErrorCode.TOO_LARGE,
+                    "the names of the items found take over " + limit
+                            + " bytes (maxAnswerBytes); search a smaller area, or export"));
+        } else if (all > limit) {
+            fail(Errors.onLoop(
+                    ErrorCode.OVERLOADED, "other large searches take up this client's memory (maxAnswerBytes)"));
+        }
     }
 
     /** Ends the call, unless it has ended. Until {@code tell} has returned, the caller is still owed a word. */
@@ -170,6 +196,9 @@ public final class Scope {
             }
             if (countedBytes() > 0) {
                 group.usage.answerBytes.addAndGet(-heldBytes);
+            }
+            if (nameBytes > 0) {
+                group.usage.nameBytes.addAndGet(-nameBytes);
             }
             releaseTables.run();
         }

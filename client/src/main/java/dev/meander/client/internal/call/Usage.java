@@ -17,8 +17,22 @@ public final class Usage {
     /** Of the answers being gathered that are larger than a page. */
     final AtomicLong answerBytes = new AtomicLong();
 
+    /** Of the tables of names that are larger than a page. */
+    final AtomicLong nameBytes = new AtomicLong();
+
+    /** These may take so much however low {@code maxAnswerBytes} is, since a stream is the way to need little of that. */
+    final long leastNameBytes;
+
     final HashPage.Pool hashPages = new HashPage.Pool();
 
     public final AtomicInteger writes = new AtomicInteger();
     public final AtomicLong writeBytes = new AtomicLong();
+
+    public Usage() {
+        this(Runtime.getRuntime().maxMemory());
+    }
+
+    public Usage(long heapBytes) {
+        leastNameBytes = heapBytes / 4;
+    }
 }

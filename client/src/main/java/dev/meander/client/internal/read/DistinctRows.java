@@ -98,6 +98,10 @@ public abstract class DistinctRows implements Results {
             cutAround(names.addAll(chunk), chunk, fresh);
             left -= chunk.count;
         }
+        scope.holdNames(names.bytes());
+        if (scope.hasEnded()) {
+            return false;
+        }
         boolean finished = !reply.hasNext();
         if (finished) {
             backlog.remove();

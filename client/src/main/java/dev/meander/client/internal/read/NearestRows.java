@@ -1,5 +1,6 @@
 package dev.meander.client.internal.read;
 
+import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Key;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the nearest N names, each by its nearest copy, and shrinks the circle to the last of them. */
 final class NearestRows implements Results {
+    /** Replies of up to this size in all are not worth copying rows out of. */
+    private static final long FEW_BYTES = 1 << 20;
+
+    private final Scope scope;
     private final int limit;
     private final @Nullable Bookmark after;
     private final Vicinity widest;
@@ -28,7 +33,15 @@ final class NearestRows implements Results {
     private boolean full;
     private @Nullable Set<ItemName> names;
 
-    NearestRows(SearchSpec search, int limit) {
+    /** The replies that rows may still lie in, and the rows that have been copied out of earlier ones. */
+    private long replyBytes;
+
+    private long detachedBytes;
+    private long shedAtBytes = FEW_BYTES;
+
+    /** It counts its own memory, in place of that of the call's earlier rows. */
+    NearestRows(Scope scope, SearchSpec search, int limit) {
+        this.scope = scope;
         this.after = search.criteria.after();
         this.widest = search.vicinity();
         this.area = widest;
@@ -56,6 +69,35 @@ final class NearestRows implements Results {
         if (rows.size() >= limit && (limit <= Searches.MAX_SERVER_LIMIT || uncut >= limit / 4)) {
             cut();
         }
+        replyBytes += Chunk.memory(chunks);
+        if (replyBytes > shedAtBytes || memory() > scope.options.maxAnswerBytes()) {
+            shed();
+        }
+        scope.holdInAll(memory());
+    }
+
+    private long memory() {
+        return replyBytes + detachedBytes + (long) Row.BYTES * rows.size();
+    }
+
+    /** One row keeps all of its reply in memory. So if that saves any, the rows that are kept are copied. */
+    private void shed() {
+        cut();
+        long attachedBytes = 0;
+        detachedBytes = 0;
+        for (Row row : rows) {
+            if (row.isDetached()) {
+                detachedBytes += row.detachedBytes();
+            } else {
+                attachedBytes += row.detachedBytes();
+            }
+        }
+        if (attachedBytes < replyBytes) {
+            rows.replaceAll(Row::detached);
+            detachedBytes += attachedBytes;
+            replyBytes = 0;
+        }
+        shedAtBytes = FEW_BYTES + 2 * replyBytes + detachedBytes / 2;
     }
 
     @Override
@@ -79,11 +121,6 @@ final class NearestRows implements Results {
         return end;
     }
 
-    @Override
-    public boolean keepsRows() {
-        return true;
-    }
-
     /** Whether N names have been found, so that the circle has shrunk. */
     boolean isFull() {
         return full;
@@ -91,6 +128,8 @@ final class NearestRows implements Results {
 
     void clear() {
         rows.clear();
+        replyBytes = 0;
+        detachedBytes = 0;
         area = widest;
         end = Key.FIRST_HOME;
         full = false;

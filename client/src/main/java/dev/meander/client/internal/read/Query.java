@@ -270,14 +270,11 @@ class Query extends GroundRead<Piece> {
             cancel(other -> true);
         }
         List<Chunk> chunks = new ArrayList<>();
-        long bytes = 0;
         for (LayerRows layer : reply.getLayersList()) {
-            bytes += layer.getPacks().size();
             Chunk.addAll(layer, chunks);
         }
-        bytes += (long) Chunk.BYTES * chunks.size() + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0);
         if (results.keepsRows()) {
-            scope.hold(bytes);
+            scope.hold(Chunk.memory(chunks) + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0));
         }
         answered.forEach(ground::close);
         results.onProgress(this::resume);

@@ -21,7 +21,7 @@ interface Results {
         return Key.FIRST_HOME;
     }
 
-    /** Whether rows stay in memory until the query ends. */
+    /** Whether every row stays in memory until the query ends, so that the query counts it. */
     default boolean keepsRows() {
         return false;
     }

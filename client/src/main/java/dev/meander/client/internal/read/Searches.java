@@ -91,7 +91,7 @@ public final class Searches {
         if (search.limit > MAX_SERVER_LIMIT) {
             wide.run();
         } else {
-            NearestRows rows = new NearestRows(search, search.limit);
+            NearestRows rows = new NearestRows(scope, search, search.limit);
             DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onRows);
             new NearestQuery(scope, trace, search, rows, () -> onRows.accept(rows.rows()), wide, sparse).resume();
         }
@@ -116,7 +116,7 @@ public final class Searches {
         double widest = search.centre.radiusMeters();
         double radius = radiusMeters >= Math.min(widest, Geo.MAX_DISTANCE_METERS) ? widest : radiusMeters;
         SearchSpec within = search.everythingWithin(radius);
-        NearestRows rows = new NearestRows(within, search.limit);
+        NearestRows rows = new NearestRows(scope, within, search.limit);
         new Query(scope, trace, within, rows, () -> {
                     if (rows.rows().size() == search.limit || radius == widest) {
                         onRows.accept(rows.rows());

@@ -14,6 +14,7 @@ import dev.meander.wire.WireItem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** One or more consecutive rows of a pack, in the array that they arrived in; see {@link Packs}. */
 public final class Chunk {
     /** The memory of one, beyond its pack. */
-    public static final int BYTES = 104;
+    static final int BYTES = 104;
+
+    private static final int BULKY_VALUE_BYTES = 256;
 
     public final String layer;
     public final byte[] bytes;
@@ -95,7 +98,7 @@ public final class Chunk {
         for (int at = backing.at; at < backing.at + packs.size(); ) {
             Chunk chunk = new Chunk(layer.getLayer(), bytes, at);
             into.add(chunk);
-            at = chunk.endsAt < 0 ? chunk.valuesEnd : chunk.attributesAt(chunk.count);
+            at = chunk.end();
         }
     }
 
@@ -119,6 +122,19 @@ public final class Chunk {
             count += chunk.count;
         }
         return count;
+    }
+
+    /** The memory of these whole packs. */
+    public static long memory(List<Chunk> chunks) {
+        long bytes = 0;
+        for (Chunk chunk : chunks) {
+            bytes += BYTES + chunk.end() - (chunk.packingAt - Packs.SIZES_BYTES);
+        }
+        return bytes;
+    }
+
+    private int end() {
+        return endsAt < 0 ? valuesEnd : attributesAt(count);
     }
 
     public double lat(int row) {
@@ -175,6 +191,18 @@ public final class Chunk {
             whole = made;
         }
         return made;
+    }
+
+    /** Whether {@link #whole} would copy so much that each row is better copied by itself, and not kept. */
+    public boolean isBulky() {
+        return prefixBytes > 0 && valuesEnd - valuesAt > BULKY_VALUE_BYTES * count;
+    }
+
+    /** The row's id, and then its value. */
+    public byte[] idAndValue(int row, int tailAt, int valueAt) {
+        byte[] both = Arrays.copyOf(id(row, tailAt), idBytes(row) + valueBytes(row));
+        System.arraycopy(bytes, valueAt, both, idBytes(row), valueBytes(row));
+        return both;
     }
 
     public int idInWhole(int row, int tailAt) {

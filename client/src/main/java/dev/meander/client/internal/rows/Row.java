@@ -1,10 +1,13 @@
 package dev.meander.client.internal.rows;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
+import dev.meander.wire.WireItem;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Row {
     /** The memory that sorting takes for each row. */
     public static final int BYTES = 56;
+
+    /** What a pack of one row takes beyond its id, value and attributes. */
+    private static final int PACK_BYTES = 96;
 
     /** How an answer is listed. */
     private static final Comparator<Row> LISTING = (a, b) ->
@@ -36,6 +42,7 @@ public final class Row {
     private byte @Nullable [] id;
     private @Nullable ItemName name;
     private @Nullable Key key;
+    private boolean detached;
 
     private Row(Chunk chunk, int row, int tailAt, int valueAt, double distanceMeters) {
         this.chunk = chunk;
@@ -73,6 +80,40 @@ public final class Row {
             }
         }
         return Arrays.asList(sorted);
+    }
+
+    /** Whether it keeps no other row's bytes in memory. */
+    public boolean isDetached() {
+        return detached;
+    }
+
+    /** About the memory of its chunk once it is detached. */
+    public int detachedBytes() {
+        return Chunk.BYTES
+                + PACK_BYTES
+                + chunk.idBytes(row)
+                + chunk.valueBytes(row)
+                + chunk.attributesAt(row + 1)
+                - chunk.attributesAt(row);
+    }
+
+    /** The same row, in an array of its own. */
+    public Row detached() {
+        if (detached) {
+            return this;
+        }
+        int attributes = chunk.attributesAt(row);
+        WireItem item = WireItem.newBuilder()
+                .setLat(chunk.lat(row))
+                .setLon(chunk.lon(row))
+                .setVersion(chunk.version(row))
+                .setValue(unsafeWrap(chunk.bytes, valueAt, chunk.valueBytes(row)))
+                .setAttributes(unsafeWrap(chunk.bytes, attributes, chunk.attributesAt(row + 1) - attributes))
+                .build();
+        Chunk own = Chunk.of(name(), item, true, true);
+        Row copy = new Row(own, 0, own.tailsAt, own.valuesAt, distanceMeters);
+        copy.detached = true;
+        return copy;
     }
 
     public Bookmark bookmark() {
