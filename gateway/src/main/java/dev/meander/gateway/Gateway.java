@@ -9,6 +9,7 @@ import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.http.HttpConnection;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.NettyRuntime;
+import dev.meander.net.TlsHandler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -58,7 +59,7 @@ public final class Gateway implements AutoCloseable {
 
     private Gateway(GatewayConfig config) {
         this.config = config;
-        this.limits = new Limits(config.bufferBytes());
+        this.limits = new Limits(config.bufferBytes(), config.security().requiresToken());
         this.acceptor = startLoop("gateway-accept");
     }
 
@@ -181,7 +182,7 @@ public final class Gateway implements AutoCloseable {
                 protected void initChannel(Channel registered) {
                     SslContext tls = config.security().serverTls();
                     if (tls != null) {
-                        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                        channel.pipeline().addLast(new TlsHandler(tls, channel.alloc()));
                     }
                     protocol.accept(lane.worker, channel);
                 }

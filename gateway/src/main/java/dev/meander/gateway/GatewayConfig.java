@@ -1,6 +1,7 @@
 package dev.meander.gateway;
 
 import dev.meander.client.ClientOptions;
+import dev.meander.net.DirectMemory;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
 import java.time.Duration;
@@ -51,7 +52,7 @@ public record GatewayConfig(
                 new SlowCallLog(Duration.ofMillis(SlowCallLog.DEFAULT_MILLIS)));
     }
 
-    /** With a quarter of the heap for buffers, and another for answers that are being gathered to be sorted. */
+    /** With a quarter of the heap for buffers, or a third of the direct memory if that is less, and another quarter for answers that are being gathered to be sorted. */
     public GatewayConfig(List<String> join, String http, @Nullable String resp, int threads, Security security) {
         this(
                 ClientOptions.of(join).withMaxAnswerBytes(QUARTER_HEAP).withMaxReads(MAX_READS),
@@ -59,7 +60,7 @@ public record GatewayConfig(
                 resp,
                 threads,
                 security,
-                QUARTER_HEAP);
+                Math.min(QUARTER_HEAP, DirectMemory.maxBytes() / 3));
     }
 
     public GatewayConfig withSlowCalls(SlowCallLog log) {

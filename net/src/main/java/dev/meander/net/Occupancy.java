@@ -20,7 +20,7 @@ final class Occupancy {
     /** The heap of frames that have yet to come whole. */
     final LinkMemory frames;
 
-    /** The direct memory of output that is unsent, and of input that is unread. The JVM allows as much as the heap. */
+    /** The direct memory of output that is unsent, and of input that is unread. */
     final LinkMemory buffers;
 
     private final int maxClients;
@@ -48,7 +48,7 @@ final class Occupancy {
                 (int) clients,
                 (int) Math.min(handshakes, sockets / 4),
                 Math.max(2L * FrameWriter.MAX_PAYLOAD_BYTES, heap / 16),
-                heap / 2);
+                DirectMemory.maxBytes() / 2);
     }
 
     void enter(Channel channel) {

@@ -2,6 +2,7 @@ package dev.meander.gateway.common;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.net.TlsHandler;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -36,9 +37,20 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private final Queue<Object> waiting = new ArrayDeque<>();
     private final Pace pace = new Pace();
     private final Valve valve;
+
+    /** One write can fail by itself, for want of direct memory. What follows the gap must not be sent. */
+    private final ChannelFutureListener resetOnFailure = write -> {
+        if (!write.isSuccess()) {
+            reset();
+        }
+    };
+
     private long heldBytes;
     /** The part of {@link #heldBytes} that is input waiting its turn. */
     private long waitingBytes;
+
+    /** The part that is an unfinished record of TLS. */
+    private int tlsBytes;
 
     private int lastSipBytes;
     private long decoded;
@@ -47,13 +59,14 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private boolean surplus;
     private boolean inputEnded;
     private boolean closing;
+    private boolean removed;
     private boolean advancing;
     private boolean flushing;
 
     protected Connection(Worker worker, Channel channel) {
         this.worker = worker;
         this.channel = channel;
-        this.valve = new Valve(pace, this::advance, this::hold);
+        this.valve = new Valve(pace, this::advance, this::hold, resetOnFailure);
     }
 
     /** Starts on a decoded message, or returns false to be offered it again later. */
@@ -61,6 +74,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Whether some reply is still to be written. */
     protected abstract boolean busy();
+
+    /** Whether calls to the cluster are in progress for it. When the last ends, {@link #advance} must be called. */
+    protected boolean working() {
+        return busy();
+    }
 
     /** Whether a long silence is no reason to close. */
     protected abstract boolean mayIdle();
@@ -79,13 +97,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         worker.connections().add(this);
-        surplus = worker.limits().connections.incrementAndGet() > Limits.MAX_CONNECTIONS;
+        surplus = worker.limits().connections.incrementAndGet() > worker.limits().maxConnections;
+        if (surplus) {
+            worker.limits().surplus.enter(channel);
+        }
     }
 
     @Override
     public final void handlerRemoved(ChannelHandlerContext context) {
-        release(heldBytes);
-        heldBytes = -1;
+        removed = true;
         closing = true;
         waiting.forEach(ReferenceCountUtil::release);
         waiting.clear();
@@ -93,6 +113,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         worker.limits().clearStalled(this);
         worker.limits().connections.decrementAndGet();
         wake();
+        releaseAllOnceIdle();
+    }
+
+    /** A caller that hangs up frees nothing while its calls go on. */
+    private void releaseAllOnceIdle() {
+        if (!working()) {
+            release(heldBytes);
+            heldBytes = -1;
+        }
     }
 
     @Override
@@ -100,6 +129,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         decoded++;
         waiting.add(message);
         advance();
+    }
+
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {
+        int before = tlsBytes;
+        tlsBytes = TlsHandler.heldBytes(channel);
+        if (tlsBytes != before) {
+            holdInput((long) tlsBytes - before);
+        }
     }
 
     @Override
@@ -136,6 +174,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Offers the waiting messages. To be called whenever one might now be taken. */
     public final void advance() {
+        if (removed) {
+            releaseAllOnceIdle();
+            return;
+        }
         if (advancing) {
             return;
         }
@@ -144,6 +186,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
             while (!closing && !waiting.isEmpty() && channel.isWritable() && offer(waiting.peek())) {
                 ReferenceCountUtil.release(waiting.poll());
             }
+        } catch (RuntimeException | Error e) {
+            // A reply may be missing, and the caller would take the next for it.
+            reset();
+            throw e;
         } finally {
             advancing = false;
         }
@@ -225,7 +271,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
                 channel.flush();
             });
         }
-        var _ = channel.write(message);
+        channel.write(message).addListener(resetOnFailure);
     }
 
     public final void closeWhenSent() {
@@ -255,7 +301,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         if (surplus) {
             inputEnded = true;
             throw new MeanderException(
-                    ErrorCode.OVERLOADED, "the gateway is at its limit of " + Limits.MAX_CONNECTIONS + " connections");
+                    ErrorCode.OVERLOADED,
+                    "the gateway is at its limit of " + worker.limits().maxConnections + " connections");
         }
     }
 
@@ -276,7 +323,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Counts memory that is held already. Closing releases all of it. */
+    /** Counts memory that is held already. All of it is released once the connection has closed and its calls have ended. */
     public final void hold(long bytes) {
         if (heldBytes >= 0) {
             heldBytes += bytes;

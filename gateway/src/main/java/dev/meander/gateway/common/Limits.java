@@ -1,5 +1,7 @@
 package dev.meander.gateway.common;
 
+import dev.meander.net.Strangers;
+import dev.meander.net.TlsHandler;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,7 +13,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * then refused: first to large requests, and half as much later to small ones. Safe for any thread.
  */
 public final class Limits {
-    static final int MAX_CONNECTIONS = 10_000;
+    private static final int MAX_CONNECTIONS = 10_000;
+
+    /** Connections past the limit that are heard at once, only to be told so. */
+    private static final int MAX_SURPLUS = 256;
+
     /** Never refused, so that probes and errors always get through. */
     static final int TINY_BYTES = 2 << 10;
     /** Takes in any answer that is not streamed. */
@@ -21,12 +27,15 @@ public final class Limits {
     final AtomicLong heldBytes = new AtomicLong();
     final AtomicLong evictions = new AtomicLong();
     final long maxHeldBytes;
+    final int maxConnections;
+    final Strangers surplus = new Strangers(MAX_SURPLUS);
 
     /** What each stalled connection holds, the earliest to stall first. Guarded by itself. */
     private final Map<Connection, Long> stalled = new LinkedHashMap<>();
 
     /** {@code maxHeldBytes} bounds the requests being read and the answers waiting to be sent, together. */
-    public Limits(long maxHeldBytes) {
+    public Limits(long maxHeldBytes, boolean tls) {
+        this.maxConnections = (int) Math.min(MAX_CONNECTIONS, tls ? TlsHandler.fitting() : MAX_CONNECTIONS);
         this.maxHeldBytes = maxHeldBytes;
     }
 
@@ -45,7 +54,7 @@ public final class Limits {
     }
 
     boolean isCrowded() {
-        return connections.get() > MAX_CONNECTIONS * 9 / 10;
+        return connections.get() > maxConnections * 9 / 10;
     }
 
     void setStalled(Connection connection, long bytes) {

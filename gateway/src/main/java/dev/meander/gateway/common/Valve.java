@@ -2,6 +2,7 @@ package dev.meander.gateway.common;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -24,14 +25,19 @@ final class Valve extends ChannelDuplexHandler {
     private final Pace pace;
     private final Runnable onInput;
     private final LongConsumer onOutput;
+    private final ChannelFutureListener onSlice;
     private final Queue<ByteBuf> input = new ArrayDeque<>(2);
     private @Nullable ChannelHandlerContext context;
     private long inputBytes;
     private int unsentWrites;
     private boolean endPending;
 
-    /** @param onOutput takes each change in the memory that output holds */
-    Valve(Pace pace, Runnable onInput, LongConsumer onOutput) {
+    /**
+     * @param onOutput takes each change in the memory that output holds
+     * @param onSlice is told how each slice of a long write ends, but the last, for which the write's own promise stands
+     */
+    Valve(Pace pace, Runnable onInput, LongConsumer onOutput, ChannelFutureListener onSlice) {
+        this.onSlice = onSlice;
         this.pace = pace;
         this.onInput = onInput;
         this.onOutput = onOutput;
@@ -114,7 +120,9 @@ final class Valve extends ChannelDuplexHandler {
         unsentWrites++;
         onOutput.accept(held);
         while (bytes.readableBytes() > SLICE_BYTES) {
-            here.write(bytes.readRetainedSlice(SLICE_BYTES)).addListener(sent -> pace.moved(SLICE_BYTES));
+            here.write(bytes.readRetainedSlice(SLICE_BYTES))
+                    .addListener(sent -> pace.moved(SLICE_BYTES))
+                    .addListener(onSlice);
         }
         int last = bytes.readableBytes();
         here.write(bytes, promise.unvoid()).addListener(sent -> {

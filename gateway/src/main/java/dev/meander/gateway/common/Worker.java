@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
  * the loop, so a request never changes thread.
  *
- * @param scratch empty between uses, and never held across a wait
+ * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
  */
 public record Worker(
@@ -43,6 +43,13 @@ public record Worker(
                 new HashSet<>(),
                 new AtomicInteger(),
                 new ReadWindow());
+    }
+
+    /** Emptied for each use, since a throw may have left part of another caller's reply in it. */
+    @Override
+    public Bytes scratch() {
+        scratch.setSize(0);
+        return scratch;
     }
 
     /** To be called every {@link Pace#TICK}. */

@@ -83,8 +83,7 @@ final class AnswerStream {
                 throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
             }
             step();
-        } catch (RuntimeException e) {
-            scratch.setSize(0);
+        } catch (RuntimeException | OutOfMemoryError e) {
             pages.close();
             exchange.fail(e);
             if (firstPageBytes > 0) {
@@ -95,9 +94,9 @@ final class AnswerStream {
         }
     }
 
-    /** Leaves the scratch empty before anything that may run another request's code. */
+    /** Takes what it has put in the scratch before anything that may run another request's code. */
     private void step() {
-        scratch.add(unsent);
+        exchange.worker().scratch().add(unsent);
         while (scratch.size() < PART_BYTES) {
             if (cursor != null && cursor.next()) {
                 largestValue = Math.max(largestValue, cursor.valueLength());

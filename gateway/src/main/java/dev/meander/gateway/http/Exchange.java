@@ -100,7 +100,7 @@ final class Exchange {
                 }
                 requireNonNull(route).handler().accept(this);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             if (part instanceof HttpRequest && HttpUtil.is100ContinueExpected(request)) {
                 // The caller may or may not send its body now, so what follows cannot be read.
                 keepAlive = false;

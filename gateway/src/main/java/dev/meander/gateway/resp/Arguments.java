@@ -7,9 +7,11 @@ import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Text;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Arguments {
     /** In lower case. */
     final String name;
-    /** What the decoder reserved for it. */
-    final long heldBytes;
+    /** What is reserved for it until it ends: by the decoder, and for its results. */
+    long heldBytes;
 
     private final List<byte[]> parts;
     private int next = 1;
@@ -77,12 +79,35 @@ final class Arguments {
         return found;
     }
 
+    /**
+     * Checks all that is left. The reader must take equally many arguments each time. Decoded, they take several times
+     * the memory that is counted for them, so a list of more than one wave decodes each again when it is asked for it.
+     */
     <T> List<T> rest(Function<Arguments, T> reader) {
-        List<T> all = new ArrayList<>();
-        while (remaining() > 0) {
-            all.add(reader.apply(this));
+        int first = next;
+        List<T> firstWave = new ArrayList<>();
+        int read = 0;
+        for (; remaining() > 0; read++) {
+            T element = reader.apply(this);
+            if (read < RespConnection.MAX_WEIGHT) {
+                firstWave.add(element);
+            }
         }
-        return all;
+        int count = read;
+        return count == firstWave.size()
+                ? firstWave
+                : new AbstractList<>() {
+                    @Override
+                    public T get(int index) {
+                        next = first + Objects.checkIndex(index, count) * ((parts.size() - first) / count);
+                        return reader.apply(Arguments.this);
+                    }
+
+                    @Override
+                    public int size() {
+                        return count;
+                    }
+                };
     }
 
     double number(String complaint) {

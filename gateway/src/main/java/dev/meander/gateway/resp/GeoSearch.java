@@ -23,8 +23,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class GeoSearch {
     private static final int MAX_MATCHES = 1_000_000;
-    /** What a match costs in memory beyond its id, with its text in the reply. */
-    private static final int MATCH_BYTES = 160;
     /** Past this many, as in a long thin box, reading the whole shape is likely to be cheaper. */
     private static final int MAX_NEIGHBOURS = 100_000;
     /** Extra neighbours to ask for, since snapping may reorder those that are nearly tied. */
@@ -156,7 +154,7 @@ final class GeoSearch {
                     ErrorCode.TOO_LARGE,
                     "a reply is limited to " + MAX_MATCHES + " members; use COUNT, or HTTP, which streams");
         }
-        long needed = matches.size() * (MATCH_BYTES + 2 * idBytes / Math.max(1, answer.size()));
+        long needed = matches.size() * (Reply.MEMBER_BYTES + 2 * idBytes / Math.max(1, answer.size()));
         if (needed > heldBytes) {
             connection.reserve(needed - heldBytes);
             heldBytes = needed;

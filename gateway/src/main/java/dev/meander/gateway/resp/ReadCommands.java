@@ -8,6 +8,9 @@ import java.util.function.Function;
 
 /** The commands that read members or keys by name. */
 final class ReadCommands {
+    /** The text of a missing member, as it is encoded and sent. */
+    private static final int ABSENT_BYTES = 16;
+
     private ReadCommands() {}
 
     static CompletableFuture<Reply> geopos(RespConnection connection, Arguments arguments) {
@@ -25,12 +28,14 @@ final class ReadCommands {
             throw Arguments.syntaxError();
         }
         double unit = arguments.remaining() == 1 ? arguments.unit() : 1;
-        return Waves.map(members, member -> locate(connection, layer, member)).thenApply(found -> {
-            List<Point> points = found.stream().flatMap(Optional::stream).toList();
-            return points.size() < 2
-                    ? ReplyWriter::noString
-                    : out -> out.distance(points.get(0).metersTo(points.get(1)) / unit);
-        });
+        return Waves.map(connection, members, member -> locate(connection, layer, member))
+                .thenApply(found -> {
+                    List<Point> points =
+                            found.stream().flatMap(Optional::stream).toList();
+                    return points.size() < 2
+                            ? ReplyWriter::noString
+                            : out -> out.distance(points.get(0).metersTo(points.get(1)) / unit);
+                });
     }
 
     static CompletableFuture<Reply> zcard(RespConnection connection, Arguments arguments) {
@@ -46,9 +51,12 @@ final class ReadCommands {
 
     /** A key that is named twice counts twice. */
     static CompletableFuture<Reply> exists(RespConnection connection, Arguments arguments) {
-        return Waves.inWavesOf(1, arguments.rest(Arguments::key), connection.client()::count)
-                .thenApply(sizes ->
-                        Reply.of(sizes.stream().filter(size -> size > 0).count()));
+        return Waves.inWavesOf(
+                        1,
+                        connection,
+                        arguments.rest(Arguments::key),
+                        key -> connection.client().count(key).thenApply(size -> size > 0))
+                .thenApply(Reply::countOfTrue);
     }
 
     static CompletableFuture<Reply> type(RespConnection connection, Arguments arguments) {
@@ -73,9 +81,14 @@ final class ReadCommands {
             RespConnection connection, Arguments arguments, Function<Point, Reply> present, Reply absent) {
         String layer = arguments.key();
         return Waves.map(
+                        connection,
                         arguments.rest(Arguments::member),
-                        member -> locate(connection, layer, member)
-                                .thenApply(point -> point.map(present).orElse(absent)))
+                        member -> locate(connection, layer, member).thenApply(point -> {
+                            int bytes = point.isPresent() ? Reply.MEMBER_BYTES : ABSENT_BYTES;
+                            connection.reserve(bytes);
+                            arguments.heldBytes += bytes;
+                            return point.map(present).orElse(absent);
+                        }))
                 .thenApply(Reply::array);
     }
 }

@@ -115,6 +115,11 @@ public final class RespConnection extends Connection {
     }
 
     @Override
+    protected boolean working() {
+        return runningWeight > 0;
+    }
+
+    @Override
     protected boolean mayIdle() {
         return access != null && (busy() || !holdsMemory());
     }
@@ -158,7 +163,7 @@ public final class RespConnection extends Connection {
         CompletableFuture<Reply> result;
         try {
             result = command.handler().apply(this, arguments);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             result = failedFuture(e);
         }
         // Read after the handler, since HELLO replies in the version that it chose.
@@ -180,8 +185,8 @@ public final class RespConnection extends Connection {
                     return null;
                 })
                 .exceptionally(thrown -> {
-                    worker.scratch().setSize(0);
                     channel.pipeline().fireExceptionCaught(thrown);
+                    advance();
                     return null;
                 });
     }

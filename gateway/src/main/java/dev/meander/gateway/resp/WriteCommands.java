@@ -8,7 +8,6 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +57,7 @@ final class WriteCommands {
         // Checks every name before any is written.
         additions.forEach(Addition::write);
         return count(
+                connection,
                 additions,
                 addition -> connection.turns.take(
                         layer, addition.id, connection.worker.loop(), () -> add(connection, addition)));
@@ -66,6 +66,7 @@ final class WriteCommands {
     static CompletableFuture<Reply> zrem(RespConnection connection, Arguments arguments) {
         String layer = arguments.key();
         return count(
+                connection,
                 arguments.rest(rest -> Write.delete(layer, rest.member())),
                 write -> connection
                         .turns
@@ -82,8 +83,11 @@ final class WriteCommands {
         List<String> layers = arguments.rest(Arguments::key);
         layers.forEach(ReadCommands::everywhere);
         return inDoubtOnFailure(Waves.inWavesOf(
-                        1, layers, layer -> connection.client().dropLayer(layer).thenApply(count -> count > 0)))
-                .thenApply(WriteCommands::countTrue);
+                        1,
+                        connection,
+                        layers,
+                        layer -> connection.client().dropLayer(layer).thenApply(count -> count > 0)))
+                .thenApply(Reply::countOfTrue);
     }
 
     /** Whether the member counts in the reply. Only CH needs to read it first. */
@@ -103,13 +107,10 @@ final class WriteCommands {
                 });
     }
 
-    private static <T> CompletableFuture<Reply> count(List<T> members, Function<T, CompletableFuture<Boolean>> write) {
-        CompletableFuture<List<Boolean>> results = Waves.map(members, write);
-        return (members.size() > 1 ? inDoubtOnFailure(results) : results).thenApply(WriteCommands::countTrue);
-    }
-
-    private static Reply countTrue(List<Boolean> results) {
-        return Reply.of(Collections.frequency(results, true));
+    private static <T> CompletableFuture<Reply> count(
+            RespConnection connection, List<T> members, Function<T, CompletableFuture<Boolean>> write) {
+        CompletableFuture<List<Boolean>> results = Waves.map(connection, members, write);
+        return (members.size() > 1 ? inDoubtOnFailure(results) : results).thenApply(Reply::countOfTrue);
     }
 
     /** Any other code would promise that nothing was written. */
