@@ -44,6 +44,9 @@ public final class Peer {
 
     private int clockId;
 
+    /** Its version clock less this process's, as its last reply showed. */
+    long clockAheadMicros = Long.MIN_VALUE / 2;
+
     /** Until then, its leases may all be older than this link's first message. */
     private long newUntilNanos;
 

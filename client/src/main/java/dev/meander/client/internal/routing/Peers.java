@@ -220,7 +220,7 @@ public final class Peers {
             timeAheadMillis = reply.getTimeMs() - now / 1_000_000;
         }
         if (reply.getClock() != 0) {
-            stamps.heard(reply.getClock(), now);
+            peer.clockAheadMicros = reply.getClock() - now / 1000;
         }
     }
 }

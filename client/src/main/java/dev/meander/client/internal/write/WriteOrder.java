@@ -5,12 +5,14 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.routing.Stamps;
 import dev.meander.protocol.ItemName;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Holds every write that has no outcome yet, and releases those of one name one at a time, in order. */
 final class WriteOrder {
@@ -25,14 +27,16 @@ final class WriteOrder {
     private final Map<ItemName, Line> lines = new HashMap<>();
     private final Consumer<PendingWrite> release;
     private final Usage usage;
+    private final Stamps stamps;
 
     /** Its part of {@link #usage}. */
     private int heldWrites;
 
     private long heldBytes;
 
-    WriteOrder(Usage usage, Consumer<PendingWrite> release) {
+    WriteOrder(Usage usage, Stamps stamps, Consumer<PendingWrite> release) {
         this.usage = usage;
+        this.stamps = stamps;
         this.release = release;
     }
 
@@ -55,6 +59,7 @@ final class WriteOrder {
     }
 
     void abandon() {
+        stamps.abandon();
         giveBack(heldWrites, heldBytes);
         lines.clear();
     }
@@ -91,6 +96,9 @@ final class WriteOrder {
         if (pending.done) {
             return;
         }
+        if (pending.stamp != 0) {
+            returnStamp(pending, outcome.error());
+        }
         pending.done = true;
         long bytes = pending.bytes();
         for (PendingWrite earlier : pending.superseded) {
@@ -103,6 +111,17 @@ final class WriteOrder {
             release.accept(line.waiting.remove());
         }
         pending.report(outcome);
+    }
+
+    private void returnStamp(PendingWrite pending, @Nullable MeanderException error) {
+        ErrorCode code = error == null ? null : error.code();
+        if (code == ErrorCode.OUTCOME_UNKNOWN) {
+            stamps.doubted(pending.write.name, pending.stamp);
+        } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED || code == ErrorCode.UNAUTHORIZED) {
+            stamps.unused();
+        } else {
+            stamps.answered(pending.stamp);
+        }
     }
 
     /** Gives up: the write is refused for this reason, unless an attempt may yet take effect. */

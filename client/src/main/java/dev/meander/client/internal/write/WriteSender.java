@@ -42,6 +42,9 @@ final class WriteSender {
         final int bytes;
         final long sentNanos;
 
+        /** The first deadline among its writes that have no outcome. */
+        long deadlineNanos = Long.MAX_VALUE;
+
         Request(Outbox outbox, long sentNanos) {
             this.sentNanos = sentNanos;
             this.outbox = outbox;
@@ -68,7 +71,7 @@ final class WriteSender {
         }
         if (pending.stamp == 0) {
             pending.client = cluster.peers.stamps.client();
-            pending.stamp = cluster.peers.stamps.next();
+            pending.stamp = cluster.peers.stamps.next(pending.write.name, peer);
         }
         if (outbox.writes.isEmpty()) {
             unsent.put(peer, outbox);
@@ -102,6 +105,26 @@ final class WriteSender {
         }
     }
 
+    /** Gives the writes in flight whose time is up. The others of their requests go on waiting for the reply. */
+    List<PendingWrite> late(long now) {
+        List<PendingWrite> late = new ArrayList<>();
+        for (Outbox outbox : outboxes.values()) {
+            for (Request request : outbox.inFlight) {
+                if (request.deadlineNanos <= now) {
+                    request.deadlineNanos = Long.MAX_VALUE;
+                    for (PendingWrite pending : request.writes) {
+                        if (pending.deadlineNanos > now) {
+                            request.deadlineNanos = Math.min(request.deadlineNanos, pending.deadlineNanos);
+                        } else if (!pending.done) {
+                            late.add(pending);
+                        }
+                    }
+                }
+            }
+        }
+        return late;
+    }
+
     void recallAll(String reason) {
         List.copyOf(outboxes.values()).forEach(outbox -> recall(outbox, reason));
     }
@@ -121,13 +144,12 @@ final class WriteSender {
         outbox.bytes = 0;
         outbox.inFlight.add(request);
         WriteRequest.Builder body = WriteRequest.newBuilder();
-        long deadline = Long.MAX_VALUE;
         for (PendingWrite pending : request.writes) {
             body.addWrites(pending.toWire());
-            deadline = Math.min(deadline, pending.deadlineNanos);
+            request.deadlineNanos = Math.min(request.deadlineNanos, pending.deadlineNanos);
         }
         // A write may wait out an election and a lease, but a reply that was lost must not hold it until its deadline.
-        long timeout = Math.min(cluster.map.failover().stallNanos(), deadline - cluster.loop.nanos());
+        long timeout = cluster.map.failover().stallNanos();
         cluster.peers.call(peer, Message.newBuilder().setWrite(body), timeout, reply -> replied(request, reply));
     }
 

@@ -39,7 +39,7 @@ public final class Writer implements Lanes.Owner {
     private boolean closed;
 
     public Writer(Cluster cluster, ClientOptions options, Usage usage) {
-        this.order = new WriteOrder(usage, this::release);
+        this.order = new WriteOrder(usage, cluster.peers.stamps, this::release);
         this.cluster = cluster;
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
@@ -104,6 +104,13 @@ public final class Writer implements Lanes.Owner {
         ready.addAll(delayed);
         delayed.clear();
         long now = cluster.loop.nanos();
+        for (PendingWrite pending : sender.late(now)) {
+            pending.inDoubt = true;
+            order.fail(
+                    pending,
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    pending.refusal.isEmpty() ? "no reply in time" : pending.refusal);
+        }
         resends.release(now, ready::add);
         lanes.returnLate(now);
         flush();
@@ -259,7 +266,7 @@ public final class Writer implements Lanes.Owner {
                 if (pending.inDoubt) {
                     order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, "its home no longer remembers it");
                 } else {
-                    cluster.peers.stamps.refused(pending.stamp);
+                    cluster.peers.stamps.refused(pending.stamp, peer);
                     pending.stamp = 0;
                     delayed.add(pending);
                 }
