@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +40,15 @@ final class ExportCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException {
-        boolean toOutput = file.toString().equals("-");
+        boolean toOutput =
+                List.of("-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1").contains(file.toString());
         String summary;
         try (MeanderClient client = cluster.connect();
                 Progress progress = new Progress(terminal(), written::get, () -> 0)) {
             if (toOutput) {
                 write(client, terminal().out(), json ? Format.JSONL : Format.CSV);
-            } else if (Files.exists(file) && !Files.isRegularFile(file)) {
-                try (OutputStream pipe = Files.newOutputStream(file)) {
+            } else if (isOpenAlready() || (Files.exists(file) && !Files.isRegularFile(file))) {
+                try (OutputStream pipe = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
                     write(client, pipe, Format.CSV);
                 }
             } else {
@@ -62,6 +64,11 @@ final class ExportCommand extends ClientCommand {
             terminal().print(summary);
         }
         return Exit.OK;
+    }
+
+    /** Such a name leads to a file that the shell has opened, perhaps to append to it, and which must not be replaced. */
+    private boolean isOpenAlready() {
+        return file.startsWith("/dev/fd") || file.startsWith("/proc/self/fd") || file.equals(Path.of("/dev/stderr"));
     }
 
     private void write(MeanderClient client, OutputStream out, Format otherwise) throws IOException {

@@ -8,6 +8,7 @@ import dev.meander.bench.BenchCommand;
 import dev.meander.check.CheckCommand;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Text;
 import dev.meander.gateway.json.Json;
 import dev.meander.launch.GatewayProcess;
 import dev.meander.launch.LaunchException;
@@ -86,6 +87,8 @@ public final class Main {
                 // An id or a value may begin with @.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Double.class, Main::decimal)
+                .registerConverter(double.class, Main::decimal)
                 .setOut(new PrintWriter(terminal.out(), true, UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, UTF_8))
                 .setParameterExceptionHandler((wrong, _) -> main.misused(wrong))
@@ -108,6 +111,15 @@ public final class Main {
         } catch (UncheckedIOException e) {
             return status == Exit.OK ? main.failed(e, line.getParseResult()) : status;
         }
+    }
+
+    /** Java's own reading would take 30d for 30. */
+    private static double decimal(String text) {
+        double number = Text.decimal(text.strip());
+        if (Double.isNaN(number)) {
+            throw new CommandLine.TypeConversionException("'" + text + "' is not a decimal number");
+        }
+        return number;
     }
 
     private static void addHelp(CommandLine command) {

@@ -37,6 +37,13 @@ class UsersTextTest {
         assertThat(run.out()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"put a 1 2 --ttl 30d", "patch a --ttl 1f", "put a 0x1p2 2", "near 1d 2 500"})
+    void aNumberWithALetterIsRefused(String command) {
+        Run.meander((Object[]) (command + " --cluster " + dir).split(" "))
+                .exits(Exit.INVALID, "is not a decimal number");
+    }
+
     @Test
     void aBadRowCannotCommandTheTerminal() throws IOException {
         Path rows = Files.writeString(

@@ -21,6 +21,9 @@ final class Columns {
     /** A unit in brackets, and all but letters and digits. */
     private static final Pattern DECORATION = Pattern.compile("\\(.*\\)|\\[.*]|[^\\p{L}\\p{N}]");
 
+    private static final Pattern BACKWARDS =
+            Pattern.compile("(?i)[(\\[]\\s*+(?:°|deg(?:rees)?+\\.?)?+[\\s_]*+(?:w|west|s|south)\\s*+[)\\]]");
+
     final List<String> names;
 
     /** The columns that hold no field. */
@@ -47,9 +50,7 @@ final class Columns {
             }
         }
         rest = IntStream.range(0, names.size())
-                .filter(column -> !names.get(column).isBlank()
-                        && !positions.containsValue(column)
-                        && !Ints.contains(otherIds, column))
+                .filter(column -> !positions.containsValue(column) && !Ints.contains(otherIds, column))
                 .toArray();
     }
 
@@ -65,10 +66,20 @@ final class Columns {
                     + quote(names) + "; name the " + field.label() + " with " + field.flag());
         }
         if (found.length > 0) {
+            refuseCountingBack(field, names.get(found[0]));
             positions.put(field, found[0]);
         }
         if (found.length > 1) {
             otherIds = Arrays.copyOfRange(found, 1, found.length);
+        }
+    }
+
+    /** Under such a heading 74 means -74, or the heading is wrong and -74 is there already. */
+    private static void refuseCountingBack(Field field, String name) {
+        if ((field == Field.LAT || field == Field.LON)
+                && BACKWARDS.matcher(name).find()) {
+            throw new BadFileException("the column " + quote(name) + " counts towards the west or south; make those"
+                    + " degrees negative, and take that out of its name");
         }
     }
 

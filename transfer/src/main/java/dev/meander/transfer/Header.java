@@ -131,11 +131,10 @@ record Header(char separator, long line, List<String> names, boolean present) {
 
     private static List<TableRecord> firstRows(String start, char separator) {
         List<TableRecord> rows = new ArrayList<>();
-        Iterator<TableRecord> reader = TableRecord.read(
-                new StringReader(start),
-                separator,
-                true,
-                cells -> cells.stream().filter(Coordinate::isNumber).count() >= 2);
+        Predicate<List<String>> twoNumbers =
+                cells -> cells.stream().filter(Coordinate::isNumber).count() >= 2;
+        Iterator<TableRecord> reader =
+                TableRecord.read(new StringReader(start), separator, true, twoNumbers, twoNumbers);
         try {
             while (rows.size() < MAX_TITLE_ROWS && reader.hasNext()) {
                 rows.add(reader.next());

@@ -138,9 +138,7 @@ final class JsonReader {
         JsonRecord record = new JsonRecord();
         boolean found = readObject(json, record, wrapper, line);
         if (!found && !isItem(record)) {
-            for (Map.Entry<String, String> member : record.nested.entrySet()) {
-                found |= JsonText.read(member.getValue(), inner -> findLists(inner, member.getKey(), () -> firstLine));
-            }
+            found = findNestedLists(record, "", firstLine);
         }
         if (!found) {
             if (wrapper && isItem(record)) {
@@ -148,6 +146,15 @@ final class JsonReader {
             }
             accept(firstLine, record);
         }
+    }
+
+    /** As {@link #findLists}, in the members of an object that has been read whole and is no item. */
+    private boolean findNestedLists(JsonRecord record, String prefix, long line) {
+        boolean found = false;
+        for (Map.Entry<String, String> member : record.nested.entrySet()) {
+            found |= JsonText.read(member.getValue(), inner -> findLists(inner, prefix + member.getKey(), () -> line));
+        }
+        return found;
     }
 
     /** Fills the record, but for a wrapper's lists, whose items it reads. Returns whether there were such lists. */
@@ -199,8 +206,9 @@ final class JsonReader {
             return true;
         }
         List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
+        boolean inner = false;
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            if (held.size() == MAX_UNPLACED) {
+            if (held.size() >= MAX_UNPLACED && !inner) {
                 json.skipChildren();
                 continue;
             }
@@ -213,8 +221,12 @@ final class JsonReader {
                 readItems(json, line);
                 return true;
             }
+            if (findNestedLists(record, path + "[].", held.getLast().getKey())) {
+                held.removeLast();
+                inner = true;
+            }
         }
-        return false;
+        return inner;
     }
 
     /** To the end of the array that the parser is in. */

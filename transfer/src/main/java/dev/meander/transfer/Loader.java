@@ -9,13 +9,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,16 @@ public final class Loader implements Consumer<Row> {
     private record Batch(List<Queued> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
 
     private record Name(String layer, String id) {}
+
+    /** The rows of one id that count as saved once the last of them is. */
+    private record Unsaved(long firstLine, Queued last, int rows) {
+        @SuppressWarnings("ReferenceEquality") // the same row, sent again
+        static Unsaved with(@Nullable Unsaved earlier, Queued row) {
+            return earlier == null
+                    ? new Unsaved(row.line(), row, 1)
+                    : new Unsaved(earlier.firstLine, row, earlier.rows + (earlier.last == row ? 0 : 1));
+        }
+    }
 
     private final List<Sender> senders;
     private final Duration patience;
@@ -191,10 +202,11 @@ public final class Loader implements Consumer<Row> {
     private void recover() {
         window = Math.max(1, window / 2);
         long progressNanos = System.nanoTime();
+        Map<Name, Unsaved> unsaved = new HashMap<>();
         for (long pauseMillis = 10; ; pauseMillis = Math.min(1000, pauseMillis * 2)) {
             long before = saved;
             Map<Name, Queued> failed = new LinkedHashMap<>();
-            MeanderException error = drain(failed);
+            MeanderException error = drain(failed, unsaved);
             if (error == null || failed.isEmpty()) {
                 return;
             }
@@ -202,8 +214,9 @@ public final class Loader implements Consumer<Row> {
                 progressNanos = System.nanoTime();
             }
             if (!isPassing(error.code()) || System.nanoTime() - progressNanos > patience.toNanos()) {
-                long line = Stream.concat(failed.values().stream(), sorter.held())
-                        .mapToLong(Queued::line)
+                long line = LongStream.concat(
+                                unsaved.values().stream().mapToLong(Unsaved::firstLine),
+                                sorter.held().mapToLong(Queued::line))
                         .min()
                         .orElseThrow();
                 throw new MeanderException(error.code(), stopped.at(line, String.valueOf(error.getMessage())));
@@ -216,24 +229,27 @@ public final class Loader implements Consumer<Row> {
     }
 
     /** Waits for every batch, keeps the failed rows that are the last of their id, and gives the worst error. */
-    private @Nullable MeanderException drain(Map<Name, Queued> failed) {
+    private @Nullable MeanderException drain(Map<Name, Queued> failed, Map<Name, Unsaved> unsaved) {
         MeanderException worst = null;
         long rows = 0;
         for (Batch batch = inFlight.poll(); batch != null; batch = inFlight.poll()) {
             List<Outcome> outcomes = batch.outcomes.join();
-            rows += outcomes.size();
             for (int i = 0; i < outcomes.size(); i++) {
                 Queued row = batch.rows.get(i);
                 Name name = new Name(row.write().layer(), row.write().id());
                 failed.remove(name);
                 MeanderException error = outcomes.get(i).error();
-                if (error != null) {
+                Unsaved all = Unsaved.with(unsaved.remove(name), row);
+                if (error == null) {
+                    rows += all.rows;
+                } else {
+                    unsaved.put(name, all);
                     failed.put(name, row);
                     worst = worst == null || isPassing(worst.code()) ? error : worst;
                 }
             }
         }
-        count(rows - failed.size());
+        count(rows);
         return worst;
     }
 

@@ -106,6 +106,7 @@ final class Rows {
         List<String> rest = Arrays.stream(columns.rest)
                 .filter(column -> options.fieldColumns().stream().noneMatch(name -> columns.indexOf(name) == column))
                 .mapToObj(columns.names::get)
+                .filter(name -> !name.isBlank())
                 .toList();
         if (!rest.isEmpty() && !options.restAsValue()) {
             note(
@@ -212,10 +213,19 @@ final class Rows {
         if (options.restAsValue()) {
             ObjectNode object = JsonNodeFactory.instance.objectNode();
             for (int column : columns.rest) {
-                object.put(columns.names.get(column), column < cells.size() ? cells.get(column) : "");
+                String name = columns.names.get(column);
+                String cell = column < cells.size() ? cells.get(column) : "";
+                if (!name.isBlank() || !cell.isEmpty()) {
+                    putUnique(object, name, column, cell);
+                }
             }
             if (!text.isEmpty() || !encoded.isEmpty()) {
-                object.put(encoded.isEmpty() ? "value" : "value_base64", encoded.isEmpty() ? text : encoded);
+                Field field = encoded.isEmpty() ? Field.VALUE : Field.VALUE_BASE64;
+                putUnique(
+                        object,
+                        encoded.isEmpty() ? "value" : "value_base64",
+                        columns.indexOf(columns.name(field)),
+                        encoded.isEmpty() ? text : encoded);
             }
             return requireDecoded(object.toString()).getBytes(UTF_8);
         }
@@ -226,6 +236,15 @@ final class Rows {
             throw new IllegalArgumentException("there is both a value and a value_base64");
         }
         return base64(encoded);
+    }
+
+    /** A column without a name of its own gets its number, from 1. */
+    private static void putUnique(ObjectNode object, String name, int column, String cell) {
+        String unique = name;
+        while (unique.isBlank() || object.has(unique)) {
+            unique = (unique + " (" + (column + 1) + ")").strip();
+        }
+        object.put(unique, cell);
     }
 
     private boolean hasGuard(long line, String cell) {

@@ -29,7 +29,8 @@ final class TableReader {
         }
         boolean padded = header.isPadded(start);
         boolean spacedQuotes = padded || start.contains(header.separator() + " \"");
-        Iterator<TableRecord> records = TableRecord.read(text, header.separator(), spacedQuotes, columns::isRow);
+        Iterator<TableRecord> records =
+                TableRecord.read(text, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
         boolean pastTitle = false;
         try {
             while (records.hasNext()) {

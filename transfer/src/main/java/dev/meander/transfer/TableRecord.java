@@ -17,11 +17,16 @@ record TableRecord(long line, List<String> cells) {
     /**
      * @param spacedQuotes whether spaces may stand between a separator and a quoted cell
      * @param isRow see {@link TsvRecords}
+     * @param placed likewise
      */
     static Iterator<TableRecord> read(
-            Reader text, char separator, boolean spacedQuotes, Predicate<List<String>> isRow) {
+            Reader text,
+            char separator,
+            boolean spacedQuotes,
+            Predicate<List<String>> isRow,
+            Predicate<List<String>> placed) {
         if (separator == '\t') {
-            return new TsvRecords(text, isRow);
+            return new TsvRecords(text, isRow, placed);
         }
         return Iterators.transform(
                 CsvReader.builder()

@@ -22,6 +22,7 @@ final class TsvRecords extends AbstractIterator<TableRecord> {
 
     private final Reader text;
     private final Predicate<List<String>> isRow;
+    private final Predicate<List<String>> placed;
     private final char[] block = new char[1 << 16];
     /** Text that has been read. The current record starts at {@link #start}. */
     private final StringBuilder ahead = new StringBuilder();
@@ -29,8 +30,12 @@ final class TsvRecords extends AbstractIterator<TableRecord> {
     private int start;
     private long line = 1;
 
-    /** @param isRow whether these cells are a whole row with a position */
-    TsvRecords(Reader text, Predicate<List<String>> isRow) {
+    /**
+     * @param isRow whether these cells are a whole row with a position
+     * @param placed whether they have a position, however many they are. So may the cells that follow a quoted one.
+     */
+    TsvRecords(Reader text, Predicate<List<String>> isRow, Predicate<List<String>> placed) {
+        this.placed = placed;
         this.text = text;
         this.isRow = isRow;
     }
@@ -72,29 +77,34 @@ final class TsvRecords extends AbstractIterator<TableRecord> {
         boolean holdsTab = false;
         // Only such a tab can be a separator of the row that the cell starts in.
         boolean tabInFirstLine = false;
-        boolean firstLine = true;
+        int lineStart = start;
         for (int at = open + 1; ; at++) {
             int next = charAt(at);
             if (next < 0) {
                 return -1;
             } else if (next == '"' && charAt(++at) != '"') {
-                return endsCell(charAt(at)) && !(tabInFirstLine && isRowAt(start)) ? at : -1;
-            } else if (endsLine(next) && (holdsTab || !firstCell) && isRowAt(at + 1)) {
+                boolean joinsRows = lineStart != start && holdsTab && isAt(start, placed) && isAt(lineStart, placed);
+                return endsCell(charAt(at)) && !joinsRows && !(tabInFirstLine && isAt(start, isRow)) ? at : -1;
+            } else if (endsLine(next)) {
                 // A first cell's last line is always followed by a whole row's cells, so there it proves nothing.
-                return -1;
+                if (((holdsTab || !firstCell) && isAt(at + 1, isRow))
+                        || (lineStart != start && isAt(lineStart, placed))) {
+                    return -1;
+                }
+                lineStart = at + 1;
             }
-            firstLine &= !endsLine(next);
             holdsTab |= next == '\t';
-            tabInFirstLine |= firstLine && holdsTab;
+            tabInFirstLine |= lineStart == start && holdsTab;
         }
     }
 
-    private boolean isRowAt(int from) {
+    /** Tests the cells of the line that starts here. */
+    private boolean isAt(int from, Predicate<List<String>> test) {
         int end = from;
         while (!endsLine(charAt(end))) {
             end++;
         }
-        return isRow.test(TABS.splitToList(ahead.substring(from, end)));
+        return test.test(TABS.splitToList(ahead.substring(from, end)));
     }
 
     private static boolean endsCell(int next) {

@@ -59,6 +59,49 @@ class ExactImportTest {
                 .containsExactly("default/a 1.0 2.0 {\n\t\"doors\": 12\n}", "default/b 3.0 4.0 x\ny\tz");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\tnote\t"})
+    void aStrayTsvQuoteSwallowsNoRowOfAnyWidth(String end) {
+        Reading reading = read(
+                "a.tsv",
+                "id\tvalue\tlat\tlon\tnote\n"
+                        + String.join(end + "\n", "a\t`Old\t1\t2", "b\tx\t3\t4", "c\tPipe 6`\t5\t6", ""));
+        assertThat(reading.items())
+                .containsExactly("default/a 1.0 2.0 \"Old", "default/b 3.0 4.0 x", "default/c 5.0 6.0 Pipe 6\"");
+    }
+
+    @Test
+    void theRestAsAValueKeepsColumnsOfOneNameAndOfNone() {
+        Reading reading = Reading.of(
+                "a.csv",
+                "id,lat,lon,name,name,,\na,1,2,Depot,Lager,x,\n".getBytes(UTF_8),
+                new ReadOptions(null, UTF_8, null, Map.of(), true, false));
+        assertThat(reading.items())
+                .containsExactly("default/a 1.0 2.0 {\"name\":\"Depot\",\"name (5)\":\"Lager\",\"(6)\":\"x\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lat,Longitude (W)", "Latitude [°S],lon", "lat,lon (degrees west)"})
+    void aHeaderThatCountsWestOrSouthIsRefused(String names) {
+        assertThatThrownBy(() -> read("a.csv", "id," + names + "\na,40.7,74\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("negative");
+        assertThat(read("a.csv", "id,Latitude (N/S),Longitude (WGS 84)\na,40.7,-74\n")
+                        .items())
+                .containsExactly("default/a 40.7 -74.0 ");
+    }
+
+    @Test
+    void listsOfItemsAreFoundInsideOtherLists() {
+        assertThat(read(
+                                "a.json",
+                                "{`bikes`:[{`id`:`a`,`lat`:1,`lon`:2}],`regions`:[{`name`:`x`,`stations`:"
+                                        + "[{`id`:`b`,`lat`:3,`lon`:4}]},{`stations`:[{`id`:`c`,`lat`:5,`lon`:6}]}]}")
+                        .rows)
+                .extracting(Row::id)
+                .containsExactly("a", "b", "c");
+    }
+
     @Test
     void aDamagedGzipMemberIsNotTheEnd() throws IOException {
         byte[] first = gzip("id,lat,lon\na,1,2\n");

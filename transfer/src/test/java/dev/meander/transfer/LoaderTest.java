@@ -79,6 +79,16 @@ class LoaderTest {
     }
 
     @Test
+    void aRowThatOnlyAnUnsavedRowReplacesIsNotSaved() {
+        Loader.Sender sender = writes ->
+                CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failure(ErrorCode.UNAVAILABLE)));
+        Loader loader = new Loader(List.of(sender), 3, Duration.ofMillis(50));
+        IntStream.range(2, 10).forEach(line -> loader.accept(row(line, "id" + line % 2)));
+        assertThatThrownBy(loader::finish).hasMessageContaining("line 2:");
+        assertThat(loader.saved()).isZero();
+    }
+
+    @Test
     void rowsHeldBackForSortingCountAsNotSaved() {
         Loader.Sender sender = writes ->
                 CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failure(ErrorCode.UNAUTHORIZED)));
