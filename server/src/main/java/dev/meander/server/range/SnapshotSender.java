@@ -27,6 +27,7 @@ final class SnapshotSender {
 
     private static final long CHUNK_TIMEOUT_NANOS = 3_000_000_000L;
     private static final long INSTALL_TIMEOUT_NANOS = 20_000_000_000L;
+    private static final long MAX_SILENCE_NANOS = 1_000_000_000L;
     private static final long RETRY_NANOS = 200_000_000L;
 
     private record Target(Replica replica, long member) {}
@@ -136,8 +137,20 @@ final class SnapshotSender {
             nextChunkNanos = now
                     + wait
                     + chunk.getSerializedSize() * 1000L / services.settings().get(Setting.SNAPSHOT_MB_PER_S);
-            services.loop()
-                    .schedule(wait, () -> call(chunk.toBuilder(), CHUNK_TIMEOUT_NANOS, () -> sendNext(record, rows)));
+            sendAt(now + wait, chunk, () -> sendNext(record, rows));
+        }
+
+        /** Empty pieces go meanwhile, since the receiver gives up on a sender that is silent. */
+        void sendAt(long dueNanos, SnapshotChunk chunk, Runnable accepted) {
+            long wait = Math.max(0, dueNanos - services.loop().nanos());
+            if (wait <= MAX_SILENCE_NANOS) {
+                services.loop().schedule(wait, () -> call(chunk.toBuilder(), CHUNK_TIMEOUT_NANOS, accepted));
+            } else {
+                Runnable again = () -> sendAt(dueNanos, chunk, accepted);
+                services.loop()
+                        .schedule(
+                                MAX_SILENCE_NANOS, () -> call(SnapshotChunk.newBuilder(), CHUNK_TIMEOUT_NANOS, again));
+            }
         }
 
         void installed(ReplicaRecord record) {
