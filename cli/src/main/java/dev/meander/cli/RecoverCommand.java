@@ -29,8 +29,8 @@ import picocli.CommandLine.Option;
         description =
                 "Show the ranges that have lost their majority for good, and bring them back from the copies left.")
 final class RecoverCommand extends ClientCommand {
-    /** Of the heap, for each item that is being compared; well over what it takes. */
-    private static final int BYTES_PER_ITEM = 1000;
+    /** Of the heap, for the items that are being compared. The rest is for replies, and for the collector. */
+    private static final double PASS_SHARE = 0.4;
 
     private static final int ITEMS_SHOWN = 20;
 
@@ -58,11 +58,11 @@ final class RecoverCommand extends ClientCommand {
 
     private Findings run() {
         List<String> seeds = cluster.clientOptions().servers();
-        long itemsPerPass = Runtime.getRuntime().maxMemory() / BYTES_PER_ITEM;
+        long passBytes = (long) (Runtime.getRuntime().maxMemory() * PASS_SHARE);
         CompletableFuture<Findings> crashed = new CompletableFuture<>();
         try (NettyRuntime loop =
                 NettyRuntime.start("recover", cluster.security(), Protocol.SERVERS, crashed::completeExceptionally)) {
-            Recovery recovery = new Recovery(loop, loop, seeds, itemsPerPass, terminal()::say);
+            Recovery recovery = new Recovery(loop, loop, seeds, passBytes, terminal()::say);
             return recovery.start(acceptLoss, plan)
                     .applyToEither(crashed, findings -> findings)
                     .join();

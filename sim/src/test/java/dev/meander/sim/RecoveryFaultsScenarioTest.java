@@ -16,6 +16,7 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.History;
+import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -24,7 +25,9 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.wire.Failure;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,6 +187,113 @@ class RecoveryFaultsScenarioTest {
     }
 
     @Test
+    void anOldCopyDoesNotStandInForADamagedHome() {
+        DiskImage old = n1.drive.image.copy();
+        for (int number = 0; number < BIKES / 2; number++) {
+            assertThat(client.writeNow(new Edit(Stage.bike(number), null, 0, Change.Condition.NONE))
+                            .error())
+                    .isNull();
+        }
+        world.runFor(3 * cluster.settings.nanos(Setting.RETENTION_MS));
+        n1.stop(true);
+        replaceDisks(n2);
+        n3.drive.damage(Span.HOMES);
+        n1.restore(old);
+        n1.start();
+
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES / 2);
+    }
+
+    /** Otherwise they would take writes, which the next run gives up for the half-founded ranges. */
+    @Test
+    void replicasThatARunHasSealedStaySealedWhenTheyRestart() {
+        List<Runnable> heals = List.of(
+                cluster.network.separate(List.of(n1.computer), List.of(n2.computer, n3.computer)),
+                cluster.network.separate(List.of(n2.computer), List.of(n3.computer)));
+        world.runFor(5 * SECONDS);
+        Operator.Run run = operator.begin(true);
+        cluster.await("new ground", 60, () -> cluster.rangeOf(Key.FIRST).getRevived());
+        run.interrupt();
+        world.runFor(SECONDS);
+        Machine founder = founderOfGround();
+        founder.stop(false);
+        heals.forEach(Runnable::run);
+        for (Machine other : cluster.running()) {
+            other.stop(false);
+            other.start();
+            world.runFor(10 * SECONDS);
+        }
+        boolean saved = client.writeNow(Edit.put(Stage.bike(BIKES), PARIS)).saved();
+
+        founder.start();
+        operator.recover();
+        assertThat(everything()).hasSize(saved ? BIKES + 1 : BIKES);
+    }
+
+    @Test
+    void theOtherCopiesAreKeptUntilTheNewRangeHasSpread() {
+        cluster.machines.forEach(machine -> machine.stop(true));
+        n3.wipe();
+        cluster.machines.forEach(Machine::start);
+        Operator.Run run = operator.begin(true);
+        cluster.await(
+                "the old replicas to go",
+                60,
+                () -> run.hasSaid("Founding")
+                        && cluster.machines.stream()
+                                        .filter(machine ->
+                                                !machine.node().groundReplicas().isEmpty())
+                                        .count()
+                                == 1);
+        run.interrupt();
+        replaceDisks(founderOfGround());
+
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void aServerThatOnlyEmptyOnesCanReachIsNotGivenUp() {
+        for (Machine machine : List.of(n1, n2)) {
+            machine.stop(true);
+            machine.drive.setAside();
+        }
+        n1.start();
+        n2.start();
+        cluster.network.separate(List.of(operator.computer), List.of(n3.computer));
+        assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("but not this machine");
+    }
+
+    @Test
+    void aServerThatRefusesTheCommandIsNotTakenForLost() {
+        replaceDisks(n1, n2);
+        long survivor = n3.host().self().getId();
+        cluster.network.setCensor(
+                message -> message.getRecoveryReply().getSurvey().getSelf().getId() == survivor
+                        ? message.toBuilder()
+                                .setFailure(Wire.failure(Failure.Code.INVALID, "of another release"))
+                                .build()
+                        : message);
+        assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("refuses: of another release");
+    }
+
+    /** By their number alone they would fit in one. */
+    @Test
+    void longIdsAreComparedInMorePasses() {
+        for (int number = 0; number < BIKES; number++) {
+            Name name = new Name("bikes", "b".repeat(500) + number);
+            assertThat(client.writeNow(Edit.put(name, PARIS)).error()).isNull();
+        }
+        replaceDisks(n1, n2);
+        operator.passBytes = 4 * BIKES * 400;
+        Operator.Run run = operator.begin(true);
+        assertThat(run.await().disagreements()).isZero();
+        assertThat(run.hasSaid("Comparing homes and ground: pass 2")).isTrue();
+        assertThat(everything()).hasSize(2 * BIKES);
+    }
+
+    @Test
     void aRunThatWasOvertakenBringsNoDroppedItemBack() {
         for (Machine machine : List.of(n1, n2)) {
             machine.stop(true);
@@ -259,6 +369,14 @@ class RecoveryFaultsScenarioTest {
         cluster.startServers(3);
         stage.rest();
         return cluster.holders(cluster.rangeOf(Key.FIRST));
+    }
+
+    private Machine founderOfGround() {
+        return cluster.running().stream()
+                .filter(machine -> machine.node().groundReplicas().stream()
+                        .anyMatch(replica -> replica.descriptor().getRevived()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void replaceDisks(Machine... machines) {

@@ -3,6 +3,7 @@ package dev.meander.server.range;
 import static dev.meander.server.base.Counters.Event.REPLICAS_REMOVED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.RangeKind;
@@ -48,7 +49,9 @@ final class Lifecycle {
     }
 
     Replica add(ReplicaRecord record, RangeState state, Status status) {
-        Replica replica = new Replica(parts, record, state, status);
+        boolean sealed = status == Status.UNCONFIRMED
+                && table.wasRemoved(record.getRange().getId(), record.getReplica());
+        Replica replica = new Replica(parts, record, state, sealed ? Status.SEALED : status);
         table.add(replica);
         parts.host().stir(replica);
         services.map().learn(replica.hint());
@@ -150,6 +153,26 @@ final class Lifecycle {
         services.counters().count(REPLICAS_REMOVED);
         retire(replica);
         erase(replica.span());
+    }
+
+    /**
+     * From the next checkpoint on it stays sealed after a restart too. It then has the mark of a removed replica beside
+     * its record. Otherwise two such could serve again, beside a successor that outranks them.
+     */
+    void sealForGood(Replica replica) {
+        replica.seal();
+        persistence.changes().putRecord(-replica.id(), Longs.toByteArray(replica.self()));
+    }
+
+    /** Removes a sealed replica. Its ground stays as a remnant, since its successor begins with one copy. */
+    void shelve(Replica replica) {
+        if (replica.kind() == RangeKind.GROUND) {
+            services.counters().count(REPLICAS_REMOVED);
+            remnants.keep(replica, List.of(replica.span()));
+            retire(replica);
+        } else {
+            destroy(replica);
+        }
     }
 
     /** As {@link #destroy}, for one whose place a later range takes. See {@link #makeWay}. */

@@ -25,7 +25,8 @@ import java.util.function.Predicate;
  * <p>A follower that has missed a split, or cannot apply it for a bad block, takes a snapshot of what is left of its range.
  * Only then can it take the new ranges, which until that moment may have no copy but their leader's. So the rows of their
  * keys stay on the disk, with the follower's last record, as a <em>remnant</em>. Nothing but a recovery reads one, and to
- * that it looks like a set-aside folder in which all other keys are damaged.
+ * that it looks like a set-aside folder in which all other keys are damaged. The ground that a recovery replaces
+ * is kept in the same way, since its successor begins with one copy too.
  */
 public final class Remnants {
     private record Remnant(ReplicaRecord record, SpanSet keys) {}

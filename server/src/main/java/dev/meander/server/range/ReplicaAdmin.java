@@ -83,7 +83,7 @@ public final class ReplicaAdmin {
     }
 
     public void seal(Span span) {
-        List.copyOf(table.overlapping(span)).forEach(Replica::seal);
+        List.copyOf(table.overlapping(span)).forEach(lifecycle::sealForGood);
     }
 
     public boolean isSealed(Replica replica) {
@@ -91,7 +91,7 @@ public final class ReplicaAdmin {
     }
 
     public void discardSealed(Runnable saved) {
-        List.copyOf(all()).stream().filter(this::isSealed).forEach(lifecycle::destroy);
+        List.copyOf(all()).stream().filter(this::isSealed).forEach(lifecycle::shelve);
         whenSaved(saved);
     }
 
@@ -107,7 +107,7 @@ public final class ReplicaAdmin {
         if (!replaced.stream().allMatch(this::isSealed)) {
             return false;
         }
-        replaced.forEach(lifecycle::destroy);
+        replaced.forEach(lifecycle::shelve);
         ranges.forEach(range -> lifecycle.erase(Wire.span(range)));
         persistence.changes().addAll(rows);
         for (int i = 0; i < ranges.size(); i++) {

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * What a server finds on its disk, with the log replayed over the checkpoint. A replica's record has its range's id,
- * and the mark that a removed one leaves has that id negated.
+ * and the mark that a removed one leaves has that id negated. One that has both is sealed.
  *
  * @param removed the last replica id of each range that has left this server
  * @param pendingRecords the ids of the {@link PendingRecords} whose changes {@code replicas} now hold

@@ -3,6 +3,7 @@ package dev.meander.server.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -14,6 +15,7 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
@@ -90,6 +92,13 @@ public final class RecoveryService {
                     request.getLend().getStepsList().forEach(lent::add);
                     done.run();
                 });
+            case REACH ->
+                services.calls()
+                        .call(
+                                request.getReach(),
+                                Message.newBuilder().setPing(Ping.getDefaultInstance()),
+                                CONFIRM_NANOS,
+                                pong -> answer(RecoveryReply.newBuilder().setReached(pong.getCluster()), reply));
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
             default -> leaders.handle(request, reply);
@@ -166,10 +175,16 @@ public final class RecoveryService {
 
     private void borrow(RecoveryRequest request, Consumer<Message.Builder> reply) {
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+        Span span = new Span(
+                Wire.key(request.getKey()), Wire.key(request.getBorrow().getEnd()));
         open(
                 request.getBorrow().getSource(),
                 failed,
-                (shelf, copy) -> SetAsideSearch.list(request, shelf, copy, page -> answer(page, reply), failed));
+                (shelf, copy) -> new Rebuild(replicas.states(), shelf, new LentRows(), failed)
+                        .run(
+                                copy,
+                                List.of(span),
+                                built -> answer(SetAsideSearch.pageOf(RowTable.of(built.rows()), span), reply)));
     }
 
     private void open(Copy source, Consumer<String> failed, BiConsumer<Shelf, ReplicaRecord> opened) {

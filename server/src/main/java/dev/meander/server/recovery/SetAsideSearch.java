@@ -20,7 +20,6 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -31,10 +30,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Looks for items by name all over one set-aside folder, or for all those at some keys of one copy: in the rows, and in
- * the steps that only the log has.
- */
+/** Looks for items by name all over one set-aside folder: in its rows, and in the steps that only its log has. */
 final class SetAsideSearch implements Disk.RowReader {
     private static final int PAGE_BYTES = 4 << 20;
 
@@ -52,32 +48,11 @@ final class SetAsideSearch implements Disk.RowReader {
         this.end = end;
     }
 
-    /** Gives one page of what is borrowed from the copy. */
-    static void list(
-            RecoveryRequest request,
-            Shelf shelf,
-            ReplicaRecord copy,
-            Consumer<RecoveryReply.Builder> done,
-            Consumer<String> failed) {
-        SetAsideSearch search = new SetAsideSearch(
-                _ -> true,
-                Wire.key(request.getKey()),
-                Wire.key(request.getBorrow().getEnd()));
-        Tail tail = new Tail(copy, shelf::record);
-        search.addLog(tail);
-        search.read(
-                shelf,
-                Iterables.concat(List.of(copy), tail.absorbed()).iterator(),
-                () -> done.accept(search.finds().setNext(Wire.of(search.end))),
-                failed);
-    }
-
-    private void read(Shelf shelf, Iterator<ReplicaRecord> records, Runnable done, Consumer<String> failed) {
-        if (records.hasNext()) {
-            shelf.read(records.next(), this, () -> read(shelf, records, done, failed), failed);
-        } else {
-            done.run();
-        }
+    /** The first page of all the items of a span that has been rebuilt. */
+    static RecoveryReply.Builder pageOf(RowTable rows, Span span) {
+        SetAsideSearch search = new SetAsideSearch(_ -> true, span.start(), span.end());
+        rows.passAll(search);
+        return search.finds().setNext(Wire.of(search.end));
     }
 
     /** Gives one page. Folders are taken in order of name, and one that cannot be read is passed over. */
@@ -99,7 +74,7 @@ final class SetAsideSearch implements Disk.RowReader {
             SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
             Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
             if (request.getSearch().getNodesList().contains(saved.node().getNode())) {
-                saved.replicas().forEach(record -> search.addLog(new Tail(record, _ -> null)));
+                saved.replicas().forEach(search::addLog);
                 setAside.read(folder, new Span(search.from, Span.GROUND.end()), search, answer, _ -> answer.run());
             } else {
                 answer.run();
@@ -107,8 +82,8 @@ final class SetAsideSearch implements Disk.RowReader {
         });
     }
 
-    private void addLog(Tail tail) {
-        for (Command command : tail.commands()) {
+    private void addLog(ReplicaRecord record) {
+        for (Command command : new Tail(record, _ -> null).commands()) {
             command.getSteps().getStepsList().stream()
                     // A patch has only part of an item, and a check none of it.
                     .filter(step -> step.getArrive() && !step.hasPatch() && !step.hasCheck())

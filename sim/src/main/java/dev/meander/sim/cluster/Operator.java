@@ -20,6 +20,9 @@ public final class Operator {
     private static final long PATIENCE_SECONDS = 600;
 
     public final Computer computer;
+    /** For its later runs; 0 for a random amount. */
+    public long passBytes;
+
     private final SimCluster cluster;
     private final World world;
 
@@ -33,7 +36,11 @@ public final class Operator {
             cluster.machines.forEach(machine -> machine.mayRebuild |= acceptLoss);
             List<String> seeds = Lists.transform(cluster.machines, machine -> machine.computer.address());
             Recovery recovery = new Recovery(
-                    loop, cluster.network.attach(loop), List.copyOf(seeds), world.between(20, 100_000), this::said);
+                    loop,
+                    cluster.network.attach(loop),
+                    List.copyOf(seeds),
+                    passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
+                    this::said);
             result = recovery.start(acceptLoss, plan);
         }
 

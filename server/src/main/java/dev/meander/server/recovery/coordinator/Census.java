@@ -189,6 +189,14 @@ record Census(
                             "a recovery needs admin credentials: "
                                     + reply.getFailure().getMessage());
                 }
+                if (reply.hasFailure()
+                        && reply.getCall() != 0
+                        && (reply.getCluster() == cluster || seeds.contains(address))) {
+                    // It runs, and must not be taken for lost.
+                    throw new RecoveryException(
+                            Failure.Code.INVALID,
+                            address + " refuses: " + reply.getFailure().getMessage());
+                }
                 if (!reply.hasRecoveryReply()) {
                     census.silent.add(address);
                 } else if (reply.getCluster() == cluster || reply.getCluster() == 0) {

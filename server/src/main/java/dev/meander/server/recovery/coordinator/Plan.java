@@ -71,11 +71,11 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<
         for (Copy copy : census.copies()) {
             for (RangeDescriptor range : copy.getPartsList()) {
                 SpanSet damaged = new SpanSet(Lists.transform(copy.getDamagedList(), Wire::span));
-                // A home with rows missing would deny items that exist, and can be rebuilt from the ground instead.
-                // Its parts are all made from those rows, so damage anywhere in the copy rules each one out.
-                if (RangeKind.of(range) != RangeKind.HOME || !damaged.overlaps(Wire.span(copy.getRange()))) {
-                    parts.add(new Part(copy, range, Wire.span(range), damaged));
+                // A home's parts are all made from its rows, so damage anywhere in the copy rules each one out.
+                if (RangeKind.of(range) == RangeKind.HOME && damaged.overlaps(Wire.span(copy.getRange()))) {
+                    damaged.add(Span.HOMES);
                 }
+                parts.add(new Part(copy, range, Wire.span(range), damaged));
                 newest.learn(RangeHint.newBuilder().setRange(range).build());
             }
         }
@@ -154,10 +154,15 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<
                         .thenComparing(part -> part.copy.getFolder().isEmpty())
                         .reversed())
                 .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toList()));
-        return byRange.values().stream()
+        List<Part> ranked = byRange.values().stream()
                 .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
                 .flatMap(List::stream)
                 .toList();
+        // A home with rows missing would deny items that exist, and an older one would bring deleted ones back. It can
+        // be rebuilt from the ground instead.
+        return Span.HOMES.contains(key)
+                ? ranked.stream().takeWhile(part -> !part.damaged.contains(key)).toList()
+                : ranked;
     }
 
     /**

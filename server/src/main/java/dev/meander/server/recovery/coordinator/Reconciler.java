@@ -3,6 +3,7 @@ package dev.meander.server.recovery.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
@@ -24,7 +25,6 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,24 +44,30 @@ import java.util.stream.Stream;
  */
 final class Reconciler {
     private static final int BATCH_BYTES = 128 << 10;
+    /** What a pass holds of an item with a short name. */
+    private static final int ITEM_BYTES = 400;
 
     private final Session session;
     private final Claims claims;
     private final SpanSet revived;
-    private final List<Span> passes = new ArrayList<>();
+    private final long passBytes;
     private final Consumer<String> progress;
+    /** Of the next pass, in cells. */
+    private long width;
+
     private long highestVersion;
 
-    /** @param revived the keys whose ranges may have gone back in time */
-    Reconciler(Session session, SpanSet revived, long passCount, Consumer<String> progress) {
+    /**
+     * @param revived the keys whose ranges may have gone back in time
+     * @param items about how many there are
+     */
+    Reconciler(Session session, SpanSet revived, long items, long passBytes, Consumer<String> progress) {
         this.session = session;
         this.claims = new Claims(session);
         this.revived = revived;
+        this.passBytes = passBytes;
         this.progress = progress;
-        long width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), passCount);
-        for (long start = Key.FIRST_HOME.cell(); start < Key.CONTROL.cell(); start += width) {
-            passes.add(new Span(new Key(start, 0), new Key(start + Math.min(width, Key.CONTROL.cell() - start), 0)));
-        }
+        this.width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), items * ITEM_BYTES / passBytes + 1);
     }
 
     /** Of everything that has been read. */
@@ -75,18 +81,18 @@ final class Reconciler {
      */
     CompletableFuture<Long> audit() {
         long[] count = {0};
-        return eachPass(homes -> disagreements(homes)
+        return eachPass(pass -> disagreements(pass)
                         .thenCompose(first -> first.isEmpty()
                                 ? completedFuture(null)
-                                : disagreements(homes)
+                                : disagreements(pass)
                                         .thenAccept(second -> count[0] +=
                                                 Sets.intersection(first, second).size())))
                 .thenApply(_ -> count[0]);
     }
 
-    private CompletableFuture<Set<Set<Evidence>>> disagreements(Span homes) {
+    private CompletableFuture<Set<Set<Evidence>>> disagreements(Pass pass) {
         // Notes are forgotten in time, so they are left out.
-        return judge(homes)
+        return judge(pass)
                 .thenApply(suspects -> suspects.stream()
                         .filter(suspect -> suspect.verdict.changesAnything())
                         .map(suspect -> suspect.evidence.stream()
@@ -99,13 +105,27 @@ final class Reconciler {
     /** Every home must be held. {@code mended} is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(BiConsumer<ItemName, Verdict.Harm> mended) {
         return claims.claimAll()
-                .thenCompose(_ -> eachPass(homes -> judge(homes).thenCompose(suspects -> {
-                    List<ByteString> harmed = suspects.stream()
-                            .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
-                            .map(Suspect::name)
-                            .toList();
-                    return Rescue.search(session, harmed).thenCompose(found -> mend(homes, suspects, found, mended));
-                })));
+                .thenCompose(_ ->
+                        eachPass(pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, mended))));
+    }
+
+    /** In rounds, each with as many rescued items as fit in memory. */
+    private CompletableFuture<Void> mend(
+            Span homes, List<Suspect> suspects, BiConsumer<ItemName, Verdict.Harm> mended) {
+        if (suspects.isEmpty()) {
+            return completedFuture(null);
+        }
+        List<ByteString> harmed = suspects.stream()
+                .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
+                .map(Suspect::name)
+                .toList();
+        return Rescue.search(session, harmed, passBytes / 2).thenCompose(rescue -> {
+            Map<Boolean, List<Suspect>> covered =
+                    suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
+            List<Suspect> later = requireNonNull(covered.get(false));
+            return mend(homes, requireNonNull(covered.get(true)), rescue.found(), mended)
+                    .thenComposeAsync(_ -> mend(homes, later, mended), session.loop);
+        });
     }
 
     private CompletableFuture<Void> mend(
@@ -122,7 +142,10 @@ final class Reconciler {
             Change rescued = found.get(suspect.name());
             if (rescued != null && rescued.getVersion() >= verdict.wanted()) {
                 boolean older = suspect.evidence.stream().anyMatch(each -> each.getVersion() > rescued.getVersion());
-                harm = older ? Verdict.Harm.SET_BACK : Verdict.Harm.NONE;
+                // A home that has gone back may have missed its delete.
+                harm = older || revived.contains(ItemName.of(suspect.name()).homeKey())
+                        ? Verdict.Harm.SET_BACK
+                        : Verdict.Harm.NONE;
                 // Under its own version, the ground would take it for a step that comes late.
                 highestVersion = Math.max(highestVersion, session.clock()) + 1;
                 arrivals.add(rescued.toBuilder().setVersion(highestVersion).build());
@@ -172,23 +195,35 @@ final class Reconciler {
         }
     }
 
-    private CompletableFuture<Void> eachPass(Function<Span, CompletableFuture<?>> pass) {
-        return session.inTurn(passes.iterator(), homes -> {
-            progress.accept("Comparing homes and ground"
-                    + (passes.size() == 1 ? "" : ": pass " + (passes.indexOf(homes) + 1) + " of " + passes.size()));
-            return pass.apply(homes);
-        });
+    private CompletableFuture<Void> eachPass(Function<Pass, CompletableFuture<?>> work) {
+        return eachPass(Key.FIRST_HOME.cell(), 1, work);
     }
 
-    /** The items with these homes that something must be done about. The homes are read before the ground. */
-    private CompletableFuture<List<Suspect>> judge(Span homes) {
-        Map<ItemName, List<Evidence>> all = new LinkedHashMap<>();
+    private CompletableFuture<Void> eachPass(long start, int number, Function<Pass, CompletableFuture<?>> work) {
+        long left = Key.CONTROL.cell() - start;
+        if (left == 0) {
+            return completedFuture(null);
+        }
+        long count = number - 1 + Math.ceilDiv(left, width);
+        progress.accept("Comparing homes and ground" + (count == 1 ? "" : ": pass " + number + " of " + count));
+        Pass pass = new Pass(new Span(new Key(start, 0), new Key(start + Math.min(width, left), 0)), passBytes);
+        return work.apply(pass)
+                .thenComposeAsync(
+                        _ -> {
+                            width = pass.width();
+                            return eachPass(start + width, number + 1, work);
+                        },
+                        session.loop);
+    }
+
+    /** The pass's items that something must be done about. The homes are read before the ground. */
+    private CompletableFuture<List<Suspect>> judge(Pass pass) {
         TreeMap<Key, Long> marks = new TreeMap<>();
-        return scan(homes, homes, all, marks)
-                .thenCompose(_ -> scan(Span.GROUND, homes, all, new TreeMap<>()))
+        return scan(pass.homes(), pass, marks)
+                .thenCompose(_ -> scan(Span.GROUND, pass, new TreeMap<>()))
                 .thenApply(_ -> {
                     List<Suspect> suspects = new ArrayList<>();
-                    all.forEach((name, evidence) -> {
+                    pass.take().forEach((name, evidence) -> {
                         long mark =
                                 requireNonNull(marks.floorEntry(name.homeKey())).getValue();
                         Verdict verdict = Verdict.of(evidence, mark, revived);
@@ -201,20 +236,21 @@ final class Reconciler {
     }
 
     /** Notes in {@code marks}, at the key where each page begins, the mark of the range that it came from. */
-    private CompletableFuture<Void> scan(
-            Span span, Span homes, Map<ItemName, List<Evidence>> found, Map<Key, Long> marks) {
+    private CompletableFuture<Void> scan(Span span, Pass pass, Map<Key, Long> marks) {
         Map<Key, ByteString> resumeAfter = new HashMap<>();
         return session.walk(span, rest -> {
+            if (Span.HOMES.contains(rest.start()) && !pass.homes().overlaps(rest)) {
+                return completedFuture(rest.end());
+            }
             RecoveryRequest.Scan.Builder scan = RecoveryRequest.Scan.newBuilder()
                     .setEnd(Wire.of(rest.end()))
                     .setAfterName(resumeAfter.getOrDefault(rest.start(), ByteString.EMPTY))
-                    .setHomes(Wire.of(homes));
+                    .setHomes(Wire.of(pass.homes()));
             return session.askLeader(rest.start(), RecoveryRequest.newBuilder().setScan(scan))
                     .thenApply(page -> {
                         Key next = Wire.key(page.getNext());
                         for (Evidence each : page.getEvidenceList()) {
-                            found.computeIfAbsent(ItemName.of(each.getName()), _ -> new ArrayList<>(2))
-                                    .add(each);
+                            pass.add(each);
                             highestVersion = Math.max(highestVersion, each.getVersion());
                         }
                         marks.put(rest.start(), page.getMark());

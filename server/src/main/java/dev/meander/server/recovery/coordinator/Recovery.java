@@ -60,18 +60,18 @@ public final class Recovery {
 
     private final Session session;
     private final Census.Taker surveys;
-    private final long itemsPerPass;
+    private final long passBytes;
     private final Consumer<String> progress;
     private final Report report;
 
     /**
-     * @param itemsPerPass how many items to compare at a time; each takes about 400 bytes
+     * @param passBytes how much memory the items that are compared at a time may take
      * @param progress takes lines for a person to read
      */
-    public Recovery(Loop loop, Network network, List<String> seeds, long itemsPerPass, Consumer<String> progress) {
+    public Recovery(Loop loop, Network network, List<String> seeds, long passBytes, Consumer<String> progress) {
         this.session = new Session(loop, network);
         this.surveys = new Census.Taker(session, seeds);
-        this.itemsPerPass = itemsPerPass;
+        this.passBytes = passBytes;
         this.progress = progress;
         this.report = new Report(session);
     }
@@ -273,17 +273,27 @@ public final class Recovery {
 
     /** A server that others can reach may be serving, and it is only this process that is cut off from it. */
     private CompletableFuture<Void> requireOutOfReach(long node, Census census) {
-        if (!census.silent().contains(requireNonNull(session.map.server(node)).getAddress())) {
+        String address = requireNonNull(session.map.server(node)).getAddress();
+        if (!census.silent().contains(address)) {
             return completedFuture(null);
         }
-        List<Long> witnesses = census.joined().stream().limit(WITNESSES).toList();
+        List<Long> witnesses = Stream.of(
+                        census.joined(), Sets.difference(census.answers().keySet(), census.joined()))
+                .flatMap(nodes -> nodes.stream().limit(WITNESSES))
+                .toList();
         return session.each(witnesses, witness -> {
-            Message.Builder ping = Message.newBuilder().setRelayTo(node).setPing(Ping.getDefaultInstance());
+            Message.Builder ping = census.joined().contains(witness)
+                    ? Message.newBuilder().setRelayTo(node).setPing(Ping.getDefaultInstance())
+                    : Message.newBuilder()
+                            .setRecovery(RecoveryRequest.newBuilder().setReach(address));
             return session.call(witness, ping, Session.SECOND).thenAccept(reply -> {
-                if (reply.hasPing()) {
+                if (reply.hasPing() || reply.getRecoveryReply().getReached() == census.cluster()) {
                     throw new RecoveryException(
                             Failure.Code.UNAVAILABLE,
-                            session.nameOf(node) + " answers " + session.nameOf(witness)
+                            session.nameOf(node) + " answers "
+                                    + requireNonNull(census.answers().get(witness))
+                                            .getSelf()
+                                            .getName()
                                     + " but not this machine. Run the recovery where every server can be reached");
                 }
             });
@@ -370,7 +380,7 @@ public final class Recovery {
                 .mapToLong(Copy::getItems)
                 .sum();
         // Each item is counted at its home and on the ground. Held ground has always been revived.
-        return new Reconciler(session, held(), items / 2 / itemsPerPass + 1, progress);
+        return new Reconciler(session, held(), items / 2, passBytes, progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds older versions of items in set-aside folders. When ranges go back to different moments, an item that moved in
@@ -26,12 +26,19 @@ final class Rescue {
     /** At the longest names, these fill half a message. */
     private static final int NAMES_PER_SEARCH = 12_000;
 
+    private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
     private final Session session;
-    private final Map<ByteString, Change> newest = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    private final TreeMap<ByteString, Change> newest = new TreeMap<>(ORDER);
 
     private final List<Long> disks;
 
-    private Rescue(Session session) {
+    private long room;
+    /** The first name that is left for another search, since those before it fill the memory. */
+    private @Nullable ByteString limit;
+
+    private Rescue(Session session, long maxBytes) {
+        this.room = maxBytes;
         this.session = session;
         this.disks = session.map.routes(Span.ALL).stream()
                 .flatMap(route -> route.range().getFormerNodesList().stream())
@@ -39,15 +46,37 @@ final class Rescue {
                 .toList();
     }
 
-    /** By name: the step that would put back the newest version that any server has set aside. */
-    static CompletableFuture<Map<ByteString, Change>> search(Session session, List<ByteString> names) {
-        Rescue rescue = new Rescue(session);
+    static CompletableFuture<Rescue> search(Session session, List<ByteString> names, long maxBytes) {
+        Rescue rescue = new Rescue(session, maxBytes);
         return session.each(
                         session.answering(),
                         node -> session.inTurn(
                                 Lists.partition(names, NAMES_PER_SEARCH).iterator(),
                                 some -> rescue.search(node, some, "", Key.FIRST)))
-                .thenApply(_ -> rescue.newest);
+                .thenApply(_ -> rescue);
+    }
+
+    /** By name: the step that would put back the newest version that any server has set aside. */
+    Map<ByteString, Change> found() {
+        return newest;
+    }
+
+    /** Whether {@link #found} has all that there is of that name. True of at least one that was searched for. */
+    boolean covers(ByteString name) {
+        return limit == null || ORDER.compare(name, limit) < 0;
+    }
+
+    private void add(Change found) {
+        Change known = newest.get(found.getName());
+        if (covers(found.getName()) && (known == null || known.getVersion() < found.getVersion())) {
+            newest.put(found.getName(), found);
+            room += (known == null ? 0 : known.getSerializedSize()) - found.getSerializedSize();
+        }
+        while (room < 0 && newest.size() > 1) {
+            Map.Entry<ByteString, Change> last = newest.pollLastEntry();
+            limit = last.getKey();
+            room += last.getValue().getSerializedSize();
+        }
     }
 
     private CompletableFuture<Void> search(long node, List<ByteString> names, String folder, Key from) {
@@ -58,10 +87,7 @@ final class Rescue {
                         .addAllNames(names)
                         .addAllNodes(disks));
         return session.ask(node, request).thenCompose(page -> {
-            for (Change found : page.getFoundList()) {
-                newest.merge(
-                        found.getName(), found, BinaryOperator.maxBy(Comparator.comparingLong(Change::getVersion)));
-            }
+            page.getFoundList().forEach(this::add);
             return page.getNextFolder().isEmpty()
                     ? completedFuture(null)
                     : search(node, names, page.getNextFolder(), Wire.key(page.getNext()));
