@@ -4,6 +4,7 @@ import static dev.meander.cli.Terminal.number;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
+import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.net.NettyRuntime;
@@ -57,12 +58,13 @@ final class RecoverCommand extends ClientCommand {
     }
 
     private Findings run() {
-        List<String> seeds = cluster.clientOptions().servers();
+        ClientOptions options = cluster.clientOptions();
         long passBytes = (long) (Runtime.getRuntime().maxMemory() * PASS_SHARE);
         CompletableFuture<Findings> crashed = new CompletableFuture<>();
         try (NettyRuntime loop =
                 NettyRuntime.start("recover", cluster.security(), Protocol.SERVERS, crashed::completeExceptionally)) {
-            Recovery recovery = new Recovery(loop, loop, seeds, passBytes, terminal()::say);
+            Recovery recovery =
+                    new Recovery(loop, loop, options.servers(), options.cluster(), passBytes, terminal()::say);
             return recovery.start(acceptLoss, plan)
                     .applyToEither(crashed, findings -> findings)
                     .join();

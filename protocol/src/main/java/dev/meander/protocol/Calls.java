@@ -32,6 +32,7 @@ public final class Calls {
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Map<Link, Connection> accepted = new HashMap<>();
+    private final Map<Link, String> callers = new HashMap<>();
     private String ownAddress = "";
     private Link.@Nullable Handler requests;
     private long lastCall;
@@ -66,6 +67,7 @@ public final class Calls {
                 if (!message.getFrom().isEmpty()
                         && message.getCluster() == cluster
                         && link.access() == Link.Access.PEER) {
+                    callers.put(link, message.getFrom());
                     adopt(message.getFrom(), link);
                 }
                 Connection adopted = message.hasQuery() ? null : accepted.get(link);
@@ -74,12 +76,18 @@ public final class Calls {
 
             @Override
             public void closed(Link link, String reason) {
+                callers.remove(link);
                 Connection adopted = accepted.remove(link);
                 if (adopted != null) {
                     adopted.closed(link, reason);
                 }
             }
         };
+    }
+
+    /** The address of the server that has dialled the link, or null if none has said so. */
+    public @Nullable String callerOn(Link link) {
+        return callers.get(link);
     }
 
     /** When both servers have dialled, both keep the link of the one with the lower address. */

@@ -62,6 +62,9 @@ final class Reception {
         if (own == 0 && !request.hasControl() && !request.hasRecovery()) {
             return Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster");
         }
+        if (Impostors.isFromOne(services, link, request)) {
+            return Wire.failed(Failure.Code.UNAVAILABLE, "this server knows the sender at another address");
+        }
         if (request.hasRecovery() && link.version() < services.version().current()) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }

@@ -123,6 +123,9 @@ final class Controller {
     }
 
     private Message report(Report report) {
+        if (roster.isUpElsewhere(report.getServer())) {
+            return failed(Failure.Code.CONFLICT, report.getServer().getName() + " runs at another address");
+        }
         roster.heard(report);
         if (report.hasTime() && report.getTimeEpoch() == epoch) {
             clocks.heard(report.getServer().getId(), report.getTime());

@@ -31,6 +31,7 @@ final class Membership {
     private final Map<String, List<String>> resolved = new HashMap<>();
 
     private final Newcomer newcomer;
+    private final Relocation relocation;
     private final long startNanos;
     private int nextSeed;
     private int waiting;
@@ -39,6 +40,8 @@ final class Membership {
     private boolean greeted;
     private boolean belongs;
     private boolean stopped;
+    /** It has moved, and no seed has heard of that yet. */
+    private boolean unannounced;
 
     Membership(Host host, IntSupplier serversUp) {
         this.host = host;
@@ -48,6 +51,7 @@ final class Membership {
         Collections.shuffle(seeds, host.loop().random());
         startNanos = host.loop().nanos();
         newcomer = new Newcomer(host, seeds, this::joined);
+        relocation = new Relocation(host, this::refuse);
     }
 
     Newcomer newcomer() {
@@ -60,6 +64,12 @@ final class Membership {
             newcomer.tick();
             return false;
         }
+        relocation.tick();
+        if (relocation.isInDoubt()) {
+            return false;
+        }
+        Server listed = host.map().server(host.self().getId());
+        unannounced |= listed != null && Roster.hasMoved(listed, host.self());
         boolean due = !stopped && waiting == 0 && host.loop().nanos() >= dueNanos;
         belongs |= host.loop().nanos() - startNanos > SUSPICION_NANOS;
         if (due && (!belongs || serversUp.getAsInt() == 0)) {
@@ -104,7 +114,7 @@ final class Membership {
     private void hail() {
         hailNanos = host.loop().nanos() + Timing.SECOND;
         for (String address : nextSeeds(MAX_GREETED)) {
-            unnamed(() -> host.calls().send(address, greeting()));
+            unnamed(() -> host.calls().send(address, greeting(true)));
         }
     }
 
@@ -133,7 +143,9 @@ final class Membership {
         List<JoinReply> fromSeeds = new ArrayList<>();
         for (int i = 0; i < addresses.size(); i++) {
             boolean seed = i < seedsAsked;
-            ask(addresses.get(i), reply -> {
+            boolean announces = seed && unannounced;
+            ask(addresses.get(i), seed || unannounced, reply -> {
+                unannounced &= !announces || reply.getCluster() != host.cluster();
                 host.map().learn(reply.getMap());
                 greeted |= reply.getCluster() == host.cluster();
                 if (seed && reply.getCluster() != 0) {
@@ -188,7 +200,7 @@ final class Membership {
         }
         Collections.shuffle(peers, host.loop().random());
         for (Server peer : peers.subList(0, Math.min(2 * MAX_GREETED, peers.size()))) {
-            ask(peer.getAddress(), reply -> {
+            ask(peer.getAddress(), false, reply -> {
                 if (!belongs && reply.getCluster() == host.cluster()) {
                     LOG.warn(
                             "The servers in --join are of another cluster ({}) than this one", Long.toHexString(other));
@@ -233,7 +245,7 @@ final class Membership {
         if (listed == null) {
             return self;
         }
-        if (!Roster.hasMoved(listed, self) || !listed.getName().equals(self.getName())) {
+        if (!Roster.hasMoved(listed, self) || !listed.getName().equals(self.getName()) || relocation.isInDoubt()) {
             return listed;
         }
         return Roster.moved(listed, self).setRevision(listed.getRevision() + 1).build();
@@ -246,17 +258,24 @@ final class Membership {
         }
     }
 
-    private Message.Builder greeting() {
+    /**
+     * Only the seeds are told where this server is, unless it has moved and none of them answers. To any other it may be a
+     * copy that runs in a second cluster.
+     */
+    private Message.Builder greeting(boolean withAddress) {
+        Server record = withAddress
+                ? ownRecord()
+                : ownRecord().toBuilder().clearRevision().build();
         return Message.newBuilder()
                 .setControl(ControlRequest.newBuilder()
                         .setJoin(JoinRequest.newBuilder()
                                 .setCluster(host.cluster())
-                                .setServer(ownRecord())));
+                                .setServer(record)));
     }
 
-    private void ask(String address, Consumer<JoinReply> onReply) {
+    private void ask(String address, boolean withAddress, Consumer<JoinReply> onReply) {
         waiting++;
-        unnamed(() -> host.calls().call(address, greeting(), 2 * Timing.report(host.map()), reply -> {
+        unnamed(() -> host.calls().call(address, greeting(withAddress), 2 * Timing.report(host.map()), reply -> {
             waiting--;
             onReply.accept(reply.getControlReply().getJoin());
         }));

@@ -286,6 +286,17 @@ final class Roster {
                 && now - member.heardNanos < Timing.silence(host.map());
     }
 
+    /** Whether the server is up at another address, and no greeting has announced this one. */
+    boolean isUpElsewhere(Server reporter) {
+        Member member = members.get(reporter.getId());
+        Server announced = host.map().server(reporter.getId());
+        return member != null
+                && announced != null
+                && !member.server.getAddress().equals(reporter.getAddress())
+                && !announced.getAddress().equals(reporter.getAddress())
+                && isUp(member, host.loop().nanos());
+    }
+
     void heard(Report report) {
         Member member = members.get(report.getServer().getId());
         if (member == null || member.server.getState() == Server.State.GONE) {

@@ -23,6 +23,9 @@ public final class Operator {
     /** For its later runs; 0 for a random amount. */
     public long passBytes;
 
+    /** For its later runs; empty for the addresses of all servers. */
+    public List<String> seeds = List.of();
+
     private final SimCluster cluster;
     private final World world;
 
@@ -34,11 +37,12 @@ public final class Operator {
 
         private Run(boolean acceptLoss, @Nullable String plan) {
             cluster.machines.forEach(machine -> machine.mayRebuild |= acceptLoss);
-            List<String> seeds = Lists.transform(cluster.machines, machine -> machine.computer.address());
+            List<String> all = Lists.transform(cluster.machines, machine -> machine.computer.address());
             Recovery recovery = new Recovery(
                     loop,
                     cluster.network.attach(loop),
-                    List.copyOf(seeds),
+                    seeds.isEmpty() ? List.copyOf(all) : seeds,
+                    0,
                     passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
                     this::said);
             result = recovery.start(acceptLoss, plan);

@@ -70,6 +70,17 @@ public final class SimCluster {
         return machine;
     }
 
+    /** A server on a new computer, with a copy of the other's disk as it is now. It is stopped, and not among {@link #machines}. */
+    public Machine copy(Machine original, String computerName, List<String> seeds) {
+        Computer computer = network.add(computerName, CLOCK_DRIFT);
+        String address = computer.address();
+        NodeConfig config =
+                new NodeConfig(original.toString(), original.zone(), address, address, seeds, false, settings);
+        Machine copy = new Machine(world, network, computer, config, this::everKnown);
+        copy.drive.image = original.drive.image.copy();
+        return copy;
+    }
+
     /** Prepares each later server for its first start. */
     public void equip(Consumer<Machine> equip) {
         this.equip = equip;

@@ -46,6 +46,7 @@ record Census(
     static final class Taker {
         private final Session session;
         private final List<String> seeds;
+        private final long expected;
         private final Set<String> introduced = new HashSet<>();
         /** All that anybody has given, and not only each server's newest: a copy of its disk may run at another. */
         private final Set<String> addresses = new LinkedHashSet<>();
@@ -56,10 +57,16 @@ record Census(
         private long cluster;
         private int version;
 
-        Taker(Session session, List<String> seeds) {
+        Taker(Session session, List<String> seeds, long expected) {
+            this.expected = expected;
             this.session = session;
             this.seeds = seeds;
             addresses.addAll(seeds);
+        }
+
+        /** A name may stand for several servers, and nobody else may know of the empty ones. */
+        CompletableFuture<Void> resolveSeeds() {
+            return session.each(seeds, seed -> session.resolve(seed).thenAccept(addresses::addAll));
         }
 
         /** The highest cluster version that a server or a set-aside folder has shown. */
@@ -139,6 +146,10 @@ record Census(
         private void learnServers(Map<String, Message> replies) {
             if (cluster == 0) {
                 cluster = clusterOf(replies.values());
+            }
+            if (cluster != 0 && expected != 0 && cluster != expected) {
+                throw new RecoveryException(
+                        Failure.Code.UNAVAILABLE, "the servers at those addresses belong to another cluster");
             }
             replies.forEach((address, reply) -> {
                 Survey survey = reply.getRecoveryReply().getSurvey();

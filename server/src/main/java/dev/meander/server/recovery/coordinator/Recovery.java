@@ -65,12 +65,14 @@ public final class Recovery {
     private final Report report;
 
     /**
+     * @param cluster the one that the seeds must be of, or 0 for any
      * @param passBytes how much memory the items that are compared at a time may take
      * @param progress takes lines for a person to read
      */
-    public Recovery(Loop loop, Network network, List<String> seeds, long passBytes, Consumer<String> progress) {
+    public Recovery(
+            Loop loop, Network network, List<String> seeds, long cluster, long passBytes, Consumer<String> progress) {
         this.session = new Session(loop, network);
-        this.surveys = new Census.Taker(session, seeds);
+        this.surveys = new Census.Taker(session, seeds, cluster);
         this.passBytes = passBytes;
         this.progress = progress;
         this.report = new Report(session);
@@ -84,7 +86,8 @@ public final class Recovery {
      */
     public CompletableFuture<Findings> start(boolean acceptLoss, @Nullable String plan) {
         return completedFuture(null)
-                .thenComposeAsync(_ -> examine(), session.loop)
+                .thenComposeAsync(_ -> surveys.resolveSeeds(), session.loop)
+                .thenCompose(_ -> examine())
                 .thenCompose(state -> acceptLoss ? repair(state, new Consent(session, surveys, plan)) : audit(state))
                 .thenApply(_ -> report.findings())
                 .whenComplete((_, _) -> session.close());

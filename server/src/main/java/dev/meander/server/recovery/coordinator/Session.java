@@ -95,6 +95,12 @@ final class Session {
         return server == null ? "an unknown server" : server.getName();
     }
 
+    CompletableFuture<List<String>> resolve(String address) {
+        CompletableFuture<List<String>> found = new CompletableFuture<>();
+        calls.resolve(address, found::complete);
+        return found;
+    }
+
     /** Gives the reply, which may be a failure. */
     CompletableFuture<Message> call(String address, Message.Builder request, long timeoutNanos) {
         CompletableFuture<Message> reply = new CompletableFuture<>();
