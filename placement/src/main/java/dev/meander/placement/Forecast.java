@@ -13,6 +13,12 @@ public final class Forecast {
 
     private static final double MOST_FILL = 0.8;
 
+    /**
+     * The most replicas that a layout makes on each server. Each takes memory and time though it is empty, and the items may
+     * never come. The ranges of a larger import split further as they fill.
+     */
+    private static final int MAX_REPLICAS_PER_SERVER = 600;
+
     private final long[] cells;
     private final long items;
     private final double fullnessPerCell;
@@ -21,14 +27,22 @@ public final class Forecast {
     /** The share of the items that lies before the middle of each planned range. */
     private final double[] middles;
 
-    /** @param sample the cells of the ground keys of a uniform sample of the items; not empty */
+    /** For a cluster that is large enough. */
     public Forecast(long[] sample, long items, long bytes, Policy policy) {
+        this(sample, items, bytes, policy, Integer.MAX_VALUE);
+    }
+
+    /** @param sample the cells of the ground keys of a uniform sample of the items; not empty */
+    public Forecast(long[] sample, long items, long bytes, Policy policy, int servers) {
         this.items = items;
         cells = sample.clone();
         Arrays.sort(cells);
-        fullnessPerCell = policy.fullness(RangeKind.GROUND, (double) items, (double) bytes) / cells.length;
+        double ground = policy.fullness(RangeKind.GROUND, (double) items, (double) bytes);
+        double allHomes = policy.fullness(RangeKind.HOME, (double) items, 0) / MOST_FILL;
+        double planned = Math.min(1, mostRanges(servers) / (ground / LEAST_FILL + allHomes));
+        fullnessPerCell = planned * ground / cells.length;
         // A small sample cannot order more homes than it could order ground ranges.
-        homes = Math.min(cells.length, policy.fullness(RangeKind.HOME, (double) items, 0) / MOST_FILL);
+        homes = Math.min(cells.length, planned * allHomes);
         cuts = chooseCuts();
         middles = new double[cuts.length + 1];
         for (int i = 0, start = 0; i < middles.length; i++) {
@@ -36,6 +50,11 @@ public final class Forecast {
             middles[i] = (start + end) / 2.0 / cells.length;
             start = end;
         }
+    }
+
+    /** Of one layout. */
+    static double mostRanges(int servers) {
+        return (double) Math.max(servers, Policy.COPIES) * MAX_REPLICAS_PER_SERVER / Policy.COPIES;
     }
 
     /** An import of a range or two splits as it goes sooner than a layout is made. */

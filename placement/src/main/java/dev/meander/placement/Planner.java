@@ -164,7 +164,9 @@ public final class Planner {
 
     /** Cuts the ranges of one kind and sets their goals. */
     private void arrange(Territories territories, RangeKind kind) {
-        Splits splits = new Splits(sites.staying.size(), homes.pieces, state.forecast());
+        // Layouts that follow each other must not add up without end.
+        boolean crowded = pieces.size() > 2 * Forecast.mostRanges(sites.staying.size());
+        Splits splits = new Splits(sites.staying.size(), homes.pieces, crowded ? null : state.forecast());
         Chain chain = new Chain(sites, territories, kind);
         Dealer dealer = new Dealer(territories, chain, dealing.remove(kind));
         territories.pieces.stream()

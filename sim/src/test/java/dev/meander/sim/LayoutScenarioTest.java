@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +43,22 @@ class LayoutScenarioTest {
                 () -> stage.cluster.ranges(Span.GROUND).size() == 1);
         assertThat(stage.leader(Key.CONTROL).host().expectedImport().getCellsList())
                 .isEmpty();
+    }
+
+    @Test
+    void aLayoutFarTooLargeForTheClusterIsCutDown() {
+        Stage stage = new Stage(1, 3, Map.of());
+        List<Write> sample = Stream.generate(stage.town::place)
+                .limit(3000)
+                .map(place -> Write.put("bikes", "b", place.lat(), place.lon(), new byte[0]))
+                .toList();
+        CompletableFuture<Boolean> taken = stage.client.client.layOut(sample, 2_000_000_000L, 0);
+        stage.cluster.await("the layout to be taken", 10, taken::isDone);
+        for (int second = 0; second < 20; second++) {
+            stage.world.runFor(SECONDS);
+            assertThat(stage.cluster.ranges(Span.ALL).size()).isLessThan(700);
+        }
+        assertThat(stage.cluster.ranges(Span.GROUND).size()).isGreaterThan(200);
+        stage.put(Stage.bike(0), stage.town.place());
     }
 }

@@ -42,16 +42,16 @@ final class BulkImport {
     BulkImport(ExpectedImport expected, Policy policy, int servers, long nowNanos) {
         layoutEndNanos = nowNanos + LAYOUT_NANOS + servers * LAYOUT_NANOS_PER_SERVER;
         stallNanos = STALL_NANOS + servers * STALL_NANOS_PER_SERVER;
-        forecast = forecast(expected, policy);
+        forecast = forecast(expected, policy, servers);
         itemsBefore = expected.hasItemsBefore() ? expected.getItemsBefore() : -1;
         items = itemsBefore;
         grewNanos = nowNanos;
     }
 
-    private static Forecast forecast(ExpectedImport expected, Policy policy) {
+    private static Forecast forecast(ExpectedImport expected, Policy policy, int servers) {
         long[] cells = new long[expected.getCellsCount()];
         Arrays.setAll(cells, expected::getCells);
-        return new Forecast(cells, expected.getItems(), expected.getBytes(), policy);
+        return new Forecast(cells, expected.getItems(), expected.getBytes(), policy, servers);
     }
 
     boolean hasWaitedEnough(long nowNanos) {
