@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Heap;
@@ -13,6 +14,7 @@ import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -115,24 +117,29 @@ class HeapScenarioTest {
     @Test
     void patchesTakeFromTheirOldGroundOnlyWhatTheNewGroundHasRoomFor() {
         int items = 100;
-        int itemBytes = 200_000;
+        int itemBytes = 150_000;
         Stage stage = new Stage(1, 9, new Settings(Map.of(), new Heap(8 * HEAP_BYTES)));
-        for (int i = 0; i < items; i++) {
+        Key home = bike(0).stored().homeKey();
+        Span span = Wire.span(stage.cluster.rangeOf(home));
+        List<Name> names = IntStream.range(1, 100_000)
+                .mapToObj(Stage::bike)
+                .filter(name -> span.contains(name.stored().homeKey()))
+                .limit(items)
+                .toList();
+        for (Name name : names) {
             assertThat(stage.client
-                            .writeNow(new Edit(bike(i), HERE, itemBytes, Change.Condition.NONE))
+                            .writeNow(new Edit(name, HERE, itemBytes, Change.Condition.NONE))
                             .error())
                     .isNull();
         }
-        stage.split(key(bike(0), new Point(0, 100)));
-        stage.put(bike(items), FAR);
+        stage.split(new Key(key(bike(0), FAR).cell(), 0));
+        stage.put(bike(0), FAR);
         List<Machine> machines = stage.cluster.machines;
         List<Machine> destination = machines.subList(6, 9);
-        stage.cluster
-                .ranges(Span.HOMES)
-                .forEach(home -> stage.place(Wire.span(home).start(), machines.subList(0, 3)));
         stage.place(key(bike(0), HERE), machines.subList(3, 6));
         stage.place(key(bike(0), FAR), destination);
-        stage.put(bike(items), FAR);
+        stage.place(home, machines.subList(0, 3));
+        stage.put(bike(0), FAR);
         Set<Object> forwarded = new HashSet<>();
         stage.cluster.network.tap((_, _, message) ->
                 message.getStepReply().getForwardsList().forEach(item -> forwarded.add(item.getName())));
@@ -140,8 +147,8 @@ class HeapScenarioTest {
         List<Runnable> thaws = destination.stream().map(Machine::pause).toList();
         Details move = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
         stage.client.write(
-                IntStream.range(0, items)
-                        .mapToObj(i -> new Edit(bike(i), FAR, 0, Change.Condition.NONE, move))
+                names.stream()
+                        .map(name -> new Edit(name, FAR, 0, Change.Condition.NONE, move))
                         .toList(),
                 _ -> {});
         stage.world.runFor(2 * SECONDS);
