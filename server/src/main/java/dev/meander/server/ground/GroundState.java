@@ -548,6 +548,11 @@ public final class GroundState implements RangeState {
             }
 
             @Override
+            public long memoryBytes() {
+                return builder.memoryBytes();
+            }
+
+            @Override
             public void install() {
                 adopt(loaded, loadedNotes, newest);
             }

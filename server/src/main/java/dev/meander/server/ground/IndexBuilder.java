@@ -16,6 +16,10 @@ final class IndexBuilder {
         hashes.add(key.hash());
     }
 
+    long memoryBytes() {
+        return index.memoryBytes();
+    }
+
     GroundIndex build() {
         // A merge can have brought both copies of an item in mid-move into one range.
         long[] sorted = hashes.build().toArray();

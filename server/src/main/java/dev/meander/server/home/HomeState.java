@@ -608,6 +608,9 @@ public final class HomeState implements RangeState {
     /** A byte of a home saves more reads than one of the ground, so homes keep their share of memory while the ground can give. */
     @Override
     public int shed(long wantedBytes, Shortage shortage) {
+        if (shortage.urgent() && counts != null && counts.areWorthForgetting()) {
+            forgetCounts();
+        }
         return (shortage.urgent() || shortage.homesExceedShare()) && rows.shed() ? 1 : 0;
     }
 

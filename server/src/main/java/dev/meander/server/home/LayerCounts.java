@@ -1,5 +1,6 @@
 package dev.meander.server.home;
 
+import com.google.common.collect.Comparators;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -17,6 +18,7 @@ import java.util.function.BiConsumer;
  */
 final class LayerCounts {
     private static final int LAYER_BYTES = 128;
+    private static final int LITTLE_BYTES = 64 << 10;
 
     /** Counts stored rows, on a thread of the disk. */
     static final class Census implements Disk.RowReader {
@@ -33,6 +35,7 @@ final class LayerCounts {
 
     private final List<Runnable> waiting = new ArrayList<>();
     private boolean known;
+    private long memoryBytes;
 
     LayerCounts() {}
 
@@ -78,9 +81,11 @@ final class LayerCounts {
     }
 
     void add(String layer, long grown) {
+        int before = layers.size();
         if (layers.merge(layer, grown, Long::sum) == 0) {
             layers.remove(layer);
         }
+        memoryBytes += (long) (layers.size() - before) * (LAYER_BYTES + layer.length());
     }
 
     long of(String layer) {
@@ -91,7 +96,19 @@ final class LayerCounts {
         layers.forEach(action);
     }
 
+    /** The first so many of the layers whose names come after this one, in order. */
+    List<Map.Entry<String, Long>> after(String layer, int most) {
+        return layers.entrySet().stream()
+                .filter(entry -> entry.getKey().compareTo(layer) > 0)
+                .collect(Comparators.least(most, Map.Entry.comparingByKey()));
+    }
+
+    /** Whether the memory that they take is worth another census. */
+    boolean areWorthForgetting() {
+        return known && memoryBytes > LITTLE_BYTES;
+    }
+
     long memoryBytes() {
-        return (long) LAYER_BYTES * layers.size();
+        return memoryBytes;
     }
 }

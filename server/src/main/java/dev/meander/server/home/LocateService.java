@@ -1,8 +1,10 @@
 package dev.meander.server.home;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerCursor;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.WallClock;
@@ -21,6 +23,7 @@ import dev.meander.wire.WireItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class LocateService {
     /** What it costs to pass over a page of rows that are all too old to be listed. */
     private static final int SKIPPED_PAGE_ROWS = 50;
 
+    private static final int PAGE_LAYERS = 16_384;
     private static final int MAX_ARRIVING_BYTES = 4 << 20;
 
     /** About a tenth of a second's work for an SSD. */
@@ -165,14 +169,27 @@ public final class LocateService {
 
     private static void count(HomeState state, LocateRequest request, LocateReply.Builder reply) {
         if (request.getCountLayers()) {
-            state.counts()
-                    .forEach((layer, count) -> reply.addLayers(
-                            LayerTotal.newBuilder().setLayer(layer).setCount(count)));
+            listLayers(state.counts(), request.getAfter(), reply);
         }
         if (!request.getCountLayer().isEmpty()) {
             reply.setCount(state.counts().of(request.getCountLayer()));
         }
         reply.setItems(state.items()).setLasting(state.lasting()).setSettled(state.settledVersion());
+    }
+
+    /** A caller that takes no pages gets all layers, unless they are too many for one reply. */
+    private static void listLayers(LayerCounts counts, ByteString after, LocateReply.Builder reply) {
+        BiConsumer<String, Long> add = (layer, count) ->
+                reply.addLayers(LayerTotal.newBuilder().setLayer(layer).setCount(count));
+        if (after.isEmpty()) {
+            counts.forEach(add);
+            return;
+        }
+        counts.after(LayerCursor.layerOf(after), PAGE_LAYERS)
+                .forEach(layer -> add.accept(layer.getKey(), layer.getValue()));
+        if (reply.getLayersCount() == PAGE_LAYERS) {
+            reply.setAfter(LayerCursor.after(reply.getLayers(PAGE_LAYERS - 1).getLayer()));
+        }
     }
 
     private record Listed(ItemName name, HomeRow row) {}

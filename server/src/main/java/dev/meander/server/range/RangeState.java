@@ -29,6 +29,11 @@ public interface RangeState {
     interface Loader extends Disk.RowReader {
         /** On the loop, after the last row: makes the state resident. */
         void install();
+
+        /** What the rows so far take, or 0 if that cannot be far more than their size on the disk. */
+        default long memoryBytes() {
+            return 0;
+        }
     }
 
     /** How a state that is not resident gets at its stored rows. On the loop. */

@@ -77,6 +77,9 @@ public final class Replica implements Member {
 
     long usedNanos;
 
+    /** How many times the usual estimate its rows have turned out to take in memory. */
+    double bulk = 1;
+
     /** The number of the checkpoint that holds all rows from before its state was made or last evicted. */
     long storedIn;
     /** Nothing has happened since a tick that found nothing to do, so it needs only a turn now and then. */

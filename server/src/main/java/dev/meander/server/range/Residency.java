@@ -14,7 +14,6 @@ import dev.meander.server.base.Services;
 import dev.meander.server.range.RangeState.Shortage;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
-import dev.meander.wire.RangeMeta;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -214,12 +213,16 @@ final class Residency implements ReplicaHost.Memory {
     }
 
     private boolean fitsAmply(Replica replica) {
-        return allFit || used + loadBytes + estimate(replica.state().meta()) < rowBudget * FILL_TO;
+        return allFit || used + loadBytes + estimate(replica) < rowBudget * FILL_TO;
     }
 
     /** What a range's rows will take. */
-    private static long estimate(RangeMeta range) {
-        return range.getBytes() + range.getItems() * BYTES_PER_ITEM;
+    private static long estimate(Replica replica) {
+        return (long) (replica.bulk * usualBytes(replica.state()));
+    }
+
+    private static long usualBytes(RangeState state) {
+        return Math.max(1, state.bytes() + state.items() * BYTES_PER_ITEM);
     }
 
     @Override
@@ -238,9 +241,7 @@ final class Residency implements ReplicaHost.Memory {
         long wholeBytes = 0;
         long pendingBytes = 0;
         for (Replica replica : table.all()) {
-            wholeBytes += replica.state().resident()
-                    ? replica.state().memoryBytes()
-                    : estimate(replica.state().meta());
+            wholeBytes += replica.state().resident() ? replica.state().memoryBytes() : estimate(replica);
             used += replica.state().memoryBytes();
             homeBytes += replica.kind() == RangeKind.HOME ? replica.state().memoryBytes() : 0;
             logBytes += replica.raft().logBytes();
@@ -339,7 +340,7 @@ final class Residency implements ReplicaHost.Memory {
                 wanted.removeFirst();
                 continue;
             }
-            long bytes = estimate(replica.state().meta());
+            long bytes = estimate(replica);
             // What can never fit is let in alone, since some commands need all the rows.
             if (!makeRoom(bytes) && (reads > 0 || !staying.isEmpty())) {
                 return;
@@ -349,19 +350,31 @@ final class Residency implements ReplicaHost.Memory {
             RangeState.Loader loader = replica.state().loader();
             reading.put(replica, loader);
             reads++;
-            persistence.read(replica, loader, done -> finish(replica, done, bytes), () -> {
+            WholeRead read = new WholeRead(loader, bytes);
+            persistence.read(replica, read, _ -> finish(replica, read), () -> {
                 reading.remove(replica, loader);
-                finish(replica, loader, bytes);
+                finish(replica, read);
                 // Those who wait for it must try another replica.
                 listeners.forEach(Runnable::run);
             });
         }
     }
 
-    private void finish(Replica replica, RangeState.Loader loader, long reservedBytes) {
+    private void finish(Replica replica, WholeRead read) {
         reads--;
-        loadBytes -= reservedBytes;
-        if (reading.remove(replica, loader)) {
+        loadBytes -= read.reservedBytes;
+        RangeState.Loader loader = read.loader;
+        boolean current = reading.remove(replica, loader);
+        if (current && (read.isFull() || replica.bulk > 1)) {
+            RangeState state = replica.state();
+            replica.bulk = Math.max(1, (double) read.bytesFor(state.items()) / usualBytes(state));
+        }
+        if (current && read.isFull()) {
+            // Whoever needs the rows asks again, and then gets the room that they take.
+            allFit = false;
+            replica.wake();
+            listeners.forEach(Runnable::run);
+        } else if (current) {
             used -= replica.state().memoryBytes();
             services.layout().write(loader::install);
             used += replica.state().memoryBytes();

@@ -46,11 +46,9 @@ final class Baseline {
                         (start, reply) -> {
                             settled.put(start, reply.getSettled());
                             items[0] += reply.getItems();
-                            reply.getLayersList()
-                                    .forEach(total ->
-                                            items[1] += layers.contains(total.getLayer()) ? total.getCount() : 0);
                         },
                         () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1])))
+                .onLayer(total -> items[1] += layers.contains(total.getLayer()) ? total.getCount() : 0)
                 .start();
     }
 

@@ -27,11 +27,12 @@ public final class LayerCount {
                 .setCountLayer(layer == null ? "" : layer)
                 .setCountLayers(layer == null)
                 .build();
-        new HomeTour(scope, question, (start, reply) -> add(reply), () -> onCounts.accept(counts)).start();
+        new HomeTour(scope, question, (start, reply) -> add(reply), () -> onCounts.accept(counts))
+                .onLayer(total -> counts.merge(total.getLayer(), total.getCount(), Long::sum))
+                .start();
     }
 
     private void add(LocateReply reply) {
-        reply.getLayersList().forEach(total -> counts.merge(total.getLayer(), total.getCount(), Long::sum));
         if (layer != null) {
             counts.merge(layer, reply.getCount(), Long::sum);
         }
