@@ -48,7 +48,7 @@ public final class RecoveryService {
     private final LeaderRequests leaders;
     private final Fences fences;
     private final LentRows lent = new LentRows();
-    /** Negative until the first fence, and then unlike that of any other start, so a fence from before is refused. */
+    /** From the first request to the first fence: negative, and unlike that of any other start, whose fences are thus refused. */
     private long run;
 
     public RecoveryService(Services services, Host host, ReplicaAdmin replicas, SetAside setAside) {
@@ -59,10 +59,12 @@ public final class RecoveryService {
         this.surveyor = new Surveyor(services, host, replicas, this.setAside);
         this.fences = new Fences(services);
         this.leaders = new LeaderRequests(services, host, replicas);
-        this.run = services.loop().random().nextLong(Long.MIN_VALUE, 0);
     }
 
     public void handle(RecoveryRequest request, Consumer<Message.Builder> reply) {
+        if (run == 0) {
+            run = services.loop().random().nextLong(Long.MIN_VALUE, 0);
+        }
         Runnable done = () -> answer(RecoveryReply.newBuilder(), reply);
         switch (request.getBodyCase()) {
             case SURVEY ->
