@@ -16,6 +16,7 @@ import dev.meander.server.home.WriteService;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
@@ -229,6 +230,11 @@ final class NodeHost implements Host {
     @Override
     public ExpectedImport expectedImport() {
         return controlState().map(ControlState::expected).orElse(ExpectedImport.getDefaultInstance());
+    }
+
+    @Override
+    public ClockLead clockLead() {
+        return controlState().map(ControlState::clockLead).orElse(ClockLead.getDefaultInstance());
     }
 
     @Override

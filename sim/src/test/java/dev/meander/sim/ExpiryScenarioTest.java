@@ -5,9 +5,12 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Details.Patch;
@@ -15,6 +18,8 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryScenarioTest {
     private static final long DAY = 24 * 3600 * SECONDS;
+    private static final Question EXPORT = Question.export(List.of());
 
     /** The wrong clocks are those of the item's home's leader, of the control range's leader, and of the client. */
     @ParameterizedTest
@@ -54,6 +60,123 @@ class ExpiryScenarioTest {
         stage.world.runFor(5 * SECONDS);
         assertThat(items(stage)).isEmpty();
         stage.finish();
+    }
+
+    /** As under one bad time server. Later the cluster restarts, and then the clocks are set right. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, 3600", "2, 3, 3600", "3, 2, 4", "4, 3, 300000000"})
+    void aLeapOfMostClocksMakesItNeitherEarlyNorLate(long seed, int wrong, long leapSeconds) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        long began = stage.world.now();
+        write(stage, 0, null, 20);
+        write(stage, 1, null, 100);
+        List<Machine> leaping = stage.cluster.machines.subList(0, wrong);
+        leaping.forEach(machine -> machine.computer.jumpWallClock(leapSeconds * SECONDS));
+        assertGoes(stage, 0, began + 20 * SECONDS);
+
+        long later = stage.world.now();
+        write(stage, 2, null, 40);
+        restartAll(stage, () -> {});
+        assertGoes(stage, 2, later + 40 * SECONDS);
+
+        leaping.forEach(machine -> machine.computer.jumpWallClock(-leapSeconds * SECONDS));
+        assertGoes(stage, 1, began + 100 * SECONDS);
+    }
+
+    @Test
+    void aLeapThatIsUndoneWhileTheClusterIsDownDoesNotStopTheTime() {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 20);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY));
+        stage.world.runFor(5 * SECONDS);
+        restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY)));
+        stage.world.runFor(25 * SECONDS);
+        assertThat(items(stage)).isEmpty();
+    }
+
+    /** No server can tell this from a cluster that was down for a day. */
+    @Test
+    void clocksThatLeapWhileTheClusterIsDownDeleteNothingEarly() {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 600);
+        restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY)));
+        stage.world.runFor(10 * SECONDS);
+        List<Item> left = items(stage);
+        KnownIssue.shows(
+                "an item that is not due",
+                () -> assertThat(left).as("an item that is not due").hasSize(1));
+    }
+
+    @Test
+    void deadServersThatHoldNothingDoNotStopTheTime() {
+        Stage stage = new Stage(1, 7, Map.of("repair.after-ms", "3000", "repair.zone-after-ms", "3000"));
+        for (Machine dead : List.copyOf(stage.cluster.machines.subList(3, 7))) {
+            dead.stop(true);
+            stage.cluster.await(
+                    "the repair",
+                    120,
+                    () -> stage.cluster.ranges(Span.ALL).stream()
+                            .noneMatch(range -> stage.cluster.holders(range).contains(dead)));
+            stage.world.runFor(5 * SECONDS);
+        }
+        for (Machine machine : stage.cluster.running()) {
+            machine.stop(true);
+            machine.start();
+            stage.world.runFor(10 * SECONDS);
+        }
+        long began = stage.world.now();
+        write(stage, 0, null, 10);
+        assertGoes(stage, 0, began + 10 * SECONDS);
+    }
+
+    @Test
+    void withoutTheTimeAWriteThatNeedsItIsRefusedAndAnExportWaits() {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 600);
+        stage.cluster.network.setCensor(message -> {
+            Message.Builder copy = message.toBuilder();
+            if (message.getControl().hasReport()) {
+                copy.getControlBuilder().getReportBuilder().clearTime();
+            }
+            return copy.build();
+        });
+        restartAll(stage, () -> {});
+        stage.client.onFailure(_ -> {});
+
+        assertThat(stage.client.writeNow(edit(stage, 1, null, 600)).error())
+                .extracting(MeanderException::code)
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(stage.client.readNow(EXPORT).error()).hasMessageContaining("has yet to tell");
+    }
+
+    /** With one server dead, the other two bound the time only to within the wrong clock's error. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void oneClockThatIsAheadTakesNoTimeFromExportedItems(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        IntStream.range(0, 20).forEach(number -> write(stage, number, null, 3600));
+        loseOneAndRestartAnotherADayAhead(stage);
+
+        assertThat(stage.client.readNow(EXPORT).hits())
+                .hasSize(20)
+                .allSatisfy(hit -> assertThat(hit.item().timeLeft())
+                        .isBetween(Duration.ofSeconds(3570), Duration.ofSeconds(3600)));
+    }
+
+    @Test
+    void twoClocksThatDisagreeSetNoDeadline() {
+        Stage stage = new Stage(1, 3, Map.of());
+        loseOneAndRestartAnotherADayAhead(stage);
+        stage.client.onFailure(_ -> {});
+        stage.client.writeNow(edit(stage, 0, null, 5));
+
+        stage.cluster.machines.getFirst().start();
+        stage.world.runFor(15 * SECONDS);
+
+        assertThat(items(stage)).isEmpty();
+        long began = stage.world.now();
+        write(stage, 0, null, 5);
+        assertGoes(stage, 0, began + 5 * SECONDS);
     }
 
     @Test
@@ -124,6 +247,36 @@ class ExpiryScenarioTest {
         }
         stage.world.runFor(5 * SECONDS);
         assertThat(items(stage)).hasSameSizeAs(all);
+    }
+
+    /** The one that restarts leads the first bike's home and the ground, and has no earlier time to keep. */
+    private static void loseOneAndRestartAnotherADayAhead(Stage stage) {
+        Machine ahead = stage.cluster.machines.get(1);
+        stage.cluster.machines.getFirst().stop(true);
+        ahead.stop(true);
+        ahead.computer.jumpWallClock(DAY);
+        ahead.start();
+        stage.world.runFor(20 * SECONDS);
+        stage.lead(bike(0).stored().homeKey(), ahead);
+        stage.lead(Key.FIRST, ahead);
+    }
+
+    private static void restartAll(Stage stage, Runnable whileDown) {
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        whileDown.run();
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+    }
+
+    /** The simulated clocks' rates are off by up to 2.5%. */
+    private static void assertGoes(Stage stage, int number, long due) {
+        long drift = (due - stage.world.now()) / 40;
+        stage.world.runFor(due - drift - stage.world.now());
+        assertThat(items(stage)).extracting(Item::id).contains(bike(number).id());
+        stage.world.runFor(5 * SECONDS + 2 * drift);
+        assertThat(items(stage))
+                .extracting(Item::id)
+                .doesNotContain(bike(number).id());
     }
 
     private static Edit edit(Stage stage, int number, @Nullable Patch patch, int ttlSeconds) {

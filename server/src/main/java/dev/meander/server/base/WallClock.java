@@ -1,11 +1,12 @@
 package dev.meander.server.base;
 
 import dev.meander.protocol.Loop;
+import dev.meander.wire.Message;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What time it is, by the wall clocks of most servers. Only expiry depends on it. The control range's leader sends
+ * What time it is, by the wall clocks of most servers, less their leaps. Only expiry depends on it. The control range's leader sends
  * bounds on the time, and between its messages they run on this server's monotonic clock, and slowly widen. No item
  * expires by this server's own wall clock. Any thread may read it, but {@link #isCurrent} is for the loop.
  */
@@ -21,6 +22,9 @@ public final class WallClock {
 
     /** By then the control range has new readings from servers that were paused together with this one. */
     private static final long SURVEY_NANOS = 2_000_000_000L;
+
+    /** Bounds that are wider when they are told show that most clocks do not agree, among those that were heard. */
+    private static final long VAGUE_MILLIS = 5000;
 
     /** The time was from {@code earliest} to {@code latest}, in milliseconds since 1970, at this instant of a monotonic clock. */
     public record Bounds(long earliest, long latest, long nanos) {
@@ -45,6 +49,12 @@ public final class WallClock {
     /** The wall clock has leapt ahead, so the monotonic one may have stood still. Bounds asked for from then on settle it. */
     private OptionalLong doubtedUntilNanos = OptionalLong.empty();
 
+    /** The bounds were that wide from the start, so a deadline counted from them could be late by any amount. */
+    private boolean vague;
+
+    /** Since when it has been found not to be current. */
+    private OptionalLong wantedNanos = OptionalLong.empty();
+
     public WallClock(Loop loop) {
         this.loop = loop;
         this.offsetMillis = offsetMillis();
@@ -62,14 +72,31 @@ public final class WallClock {
         boolean contradicted = old != null && (fresh.latest < old.earliest || old.latest < fresh.earliest);
         if (old == null || contradicted || fresh.width() <= old.width()) {
             bounds = fresh;
+            vague = latest - earliest > VAGUE_MILLIS;
         }
+        if (isCurrent()) {
+            wantedNanos = OptionalLong.empty();
+        }
+    }
+
+    /** Bounds for every instant from that one, which is after the last {@link #learn}, until now. Null if there are none. */
+    public @Nullable Bounds since(long nanos) {
+        Bounds known = bounds;
+        return known == null ? null : new Bounds(known.at(nanos).earliest, latestMillis(), loop.nanos());
     }
 
     /** Whether a new deadline may be counted from {@link #latestMillis}, which a pause of the machine leaves behind. */
     public boolean isCurrent() {
         watchForLeap();
         return bounds != null
+                && !vague
                 && (doubtedUntilNanos.isEmpty() || latestMillis() + LEAP_MILLIS >= loop.wallMicros() / 1000);
+    }
+
+    /** While it is not current: for how long writes have been waiting for it. */
+    public long awaitedNanos() {
+        wantedNanos = OptionalLong.of(wantedNanos.orElse(loop.nanos()));
+        return loop.nanos() - wantedNanos.getAsLong();
     }
 
     /** The time is no later than this, so a deadline counted from it is never early. 0 until the bounds are known. */
@@ -78,9 +105,21 @@ public final class WallClock {
         return known == null ? 0 : known.at(loop.nanos()).latest;
     }
 
-    /** For telling readers how long an item has left. Until the bounds are known, this server's own clock has to do. */
-    public long estimateMillis() {
-        return bounds == null ? loop.wallMicros() / 1000 : latestMillis();
+    public boolean isKnown() {
+        return bounds != null;
+    }
+
+    /**
+     * Puts into the reply to a read the time from which its items' time left is counted. A backup keeps that, so however
+     * wide the bounds are, it is late by no more than an expiry waits. Until they are known, this server's own clock has to do.
+     */
+    public Message.Builder tell(Message.Builder reply) {
+        Bounds known = bounds;
+        if (known == null) {
+            return reply.setTimeMs(loop.wallMicros() / 1000).setTimeIsGuessed(true);
+        }
+        Bounds now = known.at(loop.nanos());
+        return reply.setTimeMs(Math.min(now.latest, now.earliest + TOLERANCE_MILLIS));
     }
 
     /**

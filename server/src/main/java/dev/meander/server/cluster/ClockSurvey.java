@@ -1,39 +1,62 @@
 package dev.meander.server.cluster;
 
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.WallClock.Bounds;
+import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.TimeBounds;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the time from the wall clocks of all servers, on the control range's leader. Fewer than half of them may be
  * wrong. So among any readings, once that many of the highest are set aside, the next is no higher than some right one;
- * and likewise from below.
+ * and likewise from below. The times that the servers have <em>kept</em> on their monotonic clocks are bounded in the
+ * same way, and show {@link Leaps}.
  */
 final class ClockSurvey {
     /** Sorting a thousand readings for each of a thousand reports would be felt. */
     private static final long REUSE_NANOS = 100 * Timing.MILLI;
 
     private final Host host;
+    private final Leaps leaps;
     private final long beganNanos;
 
     /** By node. That of a server that has fallen silent still counts, with ever wider bounds. */
     private final Map<Long, Bounds> readings = new HashMap<>();
 
+    /** Likewise, of the servers that knew the time. */
+    private final Map<Long, Bounds> kept = new HashMap<>();
+
+    /** Servers that are silent and have no replica. Nothing waits for them, so they may never be heard of again. */
+    private Set<Long> retired = Set.of();
+
+    private long retiredNanos;
     private @Nullable Bounds agreed;
 
     ClockSurvey(Host host) {
         this.host = host;
+        this.leaps = new Leaps(host);
         this.beganNanos = host.loop().nanos();
+        this.retiredNanos = beganNanos;
     }
 
-    /** The reading must refer to an answer of this survey. */
-    void heard(long node, TimeBounds reading) {
-        readings.put(node, new Bounds(reading.getEarliestMs(), reading.getLatestMs(), reading.getLeaderNanos()));
+    /** The report's readings must refer to an answer of this survey. */
+    void heard(Report report) {
+        long node = report.getServer().getId();
+        readings.put(node, bounds(report.getTime()));
+        if (report.hasKeptTime()) {
+            kept.put(node, bounds(report.getKeptTime()));
+        }
     }
 
     /** As of now. Its bounds are 0 while too few servers have been heard. */
@@ -51,25 +74,58 @@ final class ClockSurvey {
     }
 
     private @Nullable Bounds agree(long nowNanos) {
-        int servers = 0;
-        List<Bounds> heard = new ArrayList<>();
-        for (Server server : host.roster()) {
-            Bounds reading = readings.get(server.getId());
-            if (server.getState() != Server.State.GONE) {
-                servers++;
-                if (reading != null) {
-                    heard.add(reading.at(nowNanos));
-                }
-            }
-        }
-        int wrong = (servers - 1) / 2;
+        List<Long> listed = host.roster().stream()
+                .filter(server -> server.getState() != Server.State.GONE)
+                .map(Server::getId)
+                .toList();
+        long silence = Timing.silence(host.map());
         // The fewer the readings, the farther one wrong clock can widen the bounds, so all get time to report.
-        boolean early = heard.size() < servers && nowNanos - beganNanos < Timing.silence(host.map());
-        if (heard.size() <= wrong || early) {
+        if (nowNanos - beganNanos < silence && !readings.keySet().containsAll(listed)) {
+            return null;
+        }
+        if (nowNanos - retiredNanos >= silence) {
+            retiredNanos = nowNanos;
+            retired = withoutReplicas(listed.stream()
+                    .filter(node -> !readings.containsKey(node)
+                            || nowNanos - readings.get(node).nanos() > 2 * silence)
+                    .toList());
+        }
+        List<Long> servers =
+                listed.stream().filter(node -> !retired.contains(node)).toList();
+        Bounds wall = most(readings, servers, nowNanos);
+        return wall == null ? null : leaps.without(wall, most(kept, servers, nowNanos));
+    }
+
+    /** None while the map has a gap, since the range there may be on any of them. */
+    private Set<Long> withoutReplicas(List<Long> servers) {
+        if (servers.isEmpty()) {
+            return Set.of();
+        }
+        Set<Long> unused = new HashSet<>(servers);
+        Key covered = Key.FIRST;
+        for (ClusterMap.Route route : host.map().routes(Span.ALL)) {
+            covered = route.span().start().equals(covered) ? route.span().end() : covered;
+            Wire.replicas(route.range().getMembers()).forEach(replica -> unused.remove(Ids.nodeOf(replica)));
+        }
+        return covered.equals(Key.END) ? unused : Set.of();
+    }
+
+    private static @Nullable Bounds most(Map<Long, Bounds> byNode, List<Long> servers, long nowNanos) {
+        List<Bounds> heard = servers.stream()
+                .map(byNode::get)
+                .filter(Objects::nonNull)
+                .map(reading -> reading.at(nowNanos))
+                .toList();
+        int wrong = (servers.size() - 1) / 2;
+        if (heard.size() <= wrong) {
             return null;
         }
         long earliest = heard.stream().mapToLong(Bounds::earliest).sorted().toArray()[heard.size() - 1 - wrong];
         long latest = heard.stream().mapToLong(Bounds::latest).sorted().toArray()[wrong];
         return new Bounds(Math.min(earliest, latest), Math.max(earliest, latest), nowNanos);
+    }
+
+    private static Bounds bounds(TimeBounds reading) {
+        return new Bounds(reading.getEarliestMs(), reading.getLatestMs(), reading.getLeaderNanos());
     }
 }

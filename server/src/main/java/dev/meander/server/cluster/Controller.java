@@ -128,7 +128,7 @@ final class Controller {
         }
         roster.heard(report);
         if (report.hasTime() && report.getTimeEpoch() == epoch) {
-            clocks.heard(report.getServer().getId(), report.getTime());
+            clocks.heard(report);
         }
         ReportReply.Builder reply = ReportReply.newBuilder()
                 .setEpoch(epoch)

@@ -6,6 +6,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.WallClock;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
@@ -98,6 +99,9 @@ public interface Host {
 
     /** Replicated like the roster. It has no cells while none is expected. */
     ExpectedImport expectedImport();
+
+    /** Replicated like the roster. */
+    ClockLead clockLead();
 
     /** Logs a command in the control range. {@code applied} is told false when this node will never know. */
     void propose(Command.Builder command, Consumer<Boolean> applied);

@@ -1,6 +1,7 @@
 package dev.meander.server.cluster;
 
 import dev.meander.placement.Traffic;
+import dev.meander.server.base.WallClock.Bounds;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
@@ -37,6 +38,9 @@ final class Reporter {
 
     /** What this server's wall clock showed when the last answer was given. */
     private @Nullable TimeBounds reading;
+
+    /** The time that it had kept until then, if it knew any. */
+    private @Nullable TimeBounds kept;
 
     Reporter(Host host, ControlRoute route, Stalls stalls) {
         this.stalls = stalls;
@@ -95,6 +99,9 @@ final class Reporter {
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }
+            if (kept != null) {
+                report.setKeptTime(kept);
+            }
             long wallMillis = host.loop().wallMicros() / 1000;
             dueNanos = now + Timing.report(host.map());
             route.call(
@@ -138,6 +145,13 @@ final class Reporter {
                 .setEarliestMs(Math.min(sentMillis, nowMillis))
                 .setLatestMs(Math.max(sentMillis, nowMillis) + 1)
                 .build();
+        Bounds own = host.wallClock().since(sentNanos);
+        kept = own == null
+                ? null
+                : told.toBuilder()
+                        .setEarliestMs(own.earliest())
+                        .setLatestMs(own.latest())
+                        .build();
         if (told.getEarliestMs() > 0) {
             host.wallClock().learn(told.getEarliestMs(), told.getLatestMs(), sentNanos);
         }

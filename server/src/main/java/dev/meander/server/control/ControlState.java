@@ -4,6 +4,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
+import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.RangeMeta;
@@ -15,17 +16,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The roster of servers and the bulk import that is expected: all that the control range replicates. It has no rows,
- * and never splits.
+ * The roster of servers, the bulk import that is expected and the wall clocks' lead: all that the control range
+ * replicates. It has no rows, and never splits.
  */
 public final class ControlState implements RangeState {
     private final ClusterMap map;
     private final Map<Long, Server> roster = new LinkedHashMap<>();
     private ExpectedImport expected;
+    private ClockLead clockLead;
 
     public ControlState(RangeMeta meta, ClusterMap map) {
         this.map = map;
         expected = meta.getExpected();
+        clockLead = meta.getClockLead();
         meta.getRosterList().forEach(this::put);
     }
 
@@ -37,9 +40,15 @@ public final class ControlState implements RangeState {
         return expected;
     }
 
+    public ClockLead clockLead() {
+        return clockLead;
+    }
+
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
-        if (!command.hasExpect()) {
+        if (command.hasClockLead()) {
+            clockLead = command.getClockLead();
+        } else if (!command.hasExpect()) {
             enroll(command.getEnroll());
         } else if (command.getExpect().getCellsCount() > 0) {
             expected = command.getExpect();
@@ -65,10 +74,9 @@ public final class ControlState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return RangeMeta.newBuilder()
-                .addAllRoster(roster.values())
-                .setExpected(expected)
-                .build();
+        RangeMeta.Builder meta =
+                RangeMeta.newBuilder().addAllRoster(roster.values()).setExpected(expected);
+        return (clockLead.getLeadMs() == 0 ? meta : meta.setClockLead(clockLead)).build();
     }
 
     @Override

@@ -127,6 +127,12 @@ public final class LocateService {
             if (!isLed() || !isAnswerable(state, readUpTo)) {
                 return Message.newBuilder().setFailure(replicas.notHere(key));
             }
+            // An export begins with this question, and must not go by a guess for its items' time left.
+            if (request.getCountItems() && state.hasExpiring() && !clock.isKnown()) {
+                return Wire.failed(
+                        Failure.Code.UNAVAILABLE,
+                        "items that expire need the time, and the control range has yet to tell it");
+            }
             Key end = home.span().end();
             LocateReply.Builder found = LocateReply.newBuilder();
             if (name != null) {
@@ -141,7 +147,7 @@ public final class LocateService {
             } else {
                 list(state, key.cell(), request, (state.resident() ? end : Key.min(end, readUpTo)).cell(), found);
             }
-            return Message.newBuilder().setLocateReply(found).setTimeMs(clock.estimateMillis());
+            return clock.tell(Message.newBuilder()).setLocateReply(found);
         }
 
         boolean isLed() {

@@ -35,6 +35,9 @@ final class Turn implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
     private static final long TIME_POLL_NANOS = 50_000_000;
 
+    /** A client waits for a whole stall, and would be in doubt if the refusal came later. */
+    private static final long TIME_REPLY_NANOS = 500_000_000;
+
     private final HomeLeader home;
     final ItemName name;
     final long createdNanos;
@@ -129,21 +132,20 @@ final class Turn implements GroundCaller.Sender {
         }
     }
 
-    /** A server learns the time within a second or so of starting, or of a pause that stopped its clock. */
+    /** A server learns the time within a second or so of starting, or of a pause that stopped its clock. If it takes much longer, writes wait no more. */
     private void awaitTime(Request next) {
-        long since = waitingNanos;
         home.services.loop().schedule(TIME_POLL_NANOS, () -> {
             if (!home.isCurrent()) {
                 home.end();
             } else if (home.services.wallClock().isCurrent()) {
                 begin(next);
-            } else if (home.services.loop().nanos() - since
-                    < home.services.map().failover().stuckNanos()) {
+            } else if (home.services.wallClock().awaitedNanos()
+                    < home.services.map().failover().stallNanos() - TIME_REPLY_NANOS) {
                 awaitTime(next);
             } else {
                 Failure failure = Wire.failure(
                         Failure.Code.UNAVAILABLE,
-                        "a time to live needs the time, and the control range has yet to tell it");
+                        "a time to live needs the time, which the control range has yet to tell, or most clocks do not agree on");
                 answerQueued(failed(failure));
                 finish(failed(failure));
             }

@@ -253,11 +253,11 @@ public final class QueryService {
         ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
         reply.setGoodForNanos(ranges.goodForNanos());
         services.counters().count(QUERIES);
-        return Message.newBuilder()
+        return services.wallClock()
+                .tell(Message.newBuilder())
                 .setNanos(nowNanos)
                 .setQueryReply(reply.setLoad(queue.load())
-                        .setLinkIsBusy(queue.load() > BUSY_LOAD && hasSpareThreads.getAsBoolean()))
-                .setTimeMs(services.wallClock().estimateMillis());
+                        .setLinkIsBusy(queue.load() > BUSY_LOAD && hasSpareThreads.getAsBoolean()));
     }
 
     /** How much to read from the disk this time: enough for the answer if most rows count, and more in each round. */
@@ -336,9 +336,7 @@ public final class QueryService {
             return null;
         }
         services.counters().count(FETCHES);
-        return Message.newBuilder()
-                .setFetchReply(reply)
-                .setTimeMs(services.wallClock().estimateMillis());
+        return services.wallClock().tell(Message.newBuilder()).setFetchReply(reply);
     }
 
     private Failure notHere(Key key) {

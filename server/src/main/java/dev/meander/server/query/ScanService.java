@@ -96,10 +96,10 @@ public final class ScanService {
                         new ScanPage(request, span),
                         page -> {
                             services.counters().count(SCANS);
-                            reply.accept(Message.newBuilder()
+                            reply.accept(services.wallClock()
+                                    .tell(Message.newBuilder())
                                     .setScanReply(
-                                            page.reply().setRange(replica.id()).setIndex(index))
-                                    .setTimeMs(services.wallClock().estimateMillis()));
+                                            page.reply().setRange(replica.id()).setIndex(index)));
                         },
                         refuse);
     }

@@ -108,7 +108,10 @@ public final class Locate extends Operation {
         switch (failure.getCode()) {
             case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED, CONFLICT -> fail(Errors.of(failure));
             default -> {
-                lastRefusal = Peers.isLost(reply) ? lastRefusal : failure.getMessage();
+                // That a follower does not lead says less than any other refusal.
+                if (!Peers.isLost(reply) && (lastRefusal.isEmpty() || failure.getCode() != Failure.Code.MISROUTED)) {
+                    lastRefusal = failure.getMessage();
+                }
                 search.refusedBy(peer, route);
                 cluster.misrouted(failure.getHintsList());
                 if (peer.equals(asked)) {

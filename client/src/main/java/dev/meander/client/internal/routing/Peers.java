@@ -29,6 +29,9 @@ public final class Peers {
     /** How far the cluster's time is ahead of the loop's. */
     private long timeAheadMillis;
 
+    /** That is from a server that knew it, so no guess of another replaces it. */
+    private boolean knowsTime;
+
     private final Loop loop;
     private final Calls calls;
     /** Reads and pings have links of their own, which a server gives to its query threads. */
@@ -216,7 +219,8 @@ public final class Peers {
         }
         detector.heard(now);
         lastHeard = peer.relay == null ? peer : lastHeard;
-        if (reply.getTimeMs() != 0) {
+        if (reply.getTimeMs() != 0 && !(reply.getTimeIsGuessed() && knowsTime)) {
+            knowsTime = !reply.getTimeIsGuessed();
             timeAheadMillis = reply.getTimeMs() - now / 1_000_000;
         }
         if (reply.getClock() != 0) {

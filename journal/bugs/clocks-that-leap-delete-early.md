@@ -1,0 +1,32 @@
+# Items were deleted early when most wall clocks leapt ahead
+
+## Found by
+
+The documents stated it as a limit. A model testing writes showed it on real processes.
+
+## How it showed
+
+Two of three wall clocks leap an hour ahead. An item with 60 s to live is gone 1.5 s after its write.
+
+## Cause
+
+Expiry went by the wall clocks alone. A server took bounds that contradicted its own at once, however far they leapt.
+
+## Fix
+
+Each report now also carries the time that its server has kept on its monotonic clock. When the wall clocks' time is over a second ahead of what most servers have kept, the control range logs
+the difference as their lead, and tells no time until it has. Items expire by the wall clocks less that lead (`Leaps`). Users see only time left, so nothing else shows it.
+
+Holding deletes back for as long as the leap would have made all items late, and longer-lived ones still early, and a restart would have forgotten it.
+The leader's own monotonic clock alone would not do: one paused machine would set the whole cluster's time back.
+
+**What cannot be fixed:** if most servers start anew with their wall clocks ahead, nothing tells that from a cluster that was down for so long, whose items must go. All that they saved, and every message, is the same in both cases.
+
+## Cost
+
+Cluster version 2, and a report is about 25 bytes longer. Time in which most servers' machines were asleep looks like a leap, so it no longer counts: items go that much later.
+
+## Test
+
+`ExpiryScenarioTest.aLeapOfMostClocksMakesItNeitherEarlyNorLate` and `aLeapThatIsUndoneWhileTheClusterIsDownDoesNotStopTheTime`.
+`clocksThatLeapWhileTheClusterIsDownDeleteNothingEarly` is the expected failure of what is left.
