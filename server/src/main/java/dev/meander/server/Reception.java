@@ -6,6 +6,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
+import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -16,6 +17,7 @@ final class Reception {
     private final Services services;
     private final CallMonitor monitor;
     private final int clockId;
+    private final LargeReads largeReads;
     private volatile long cluster;
     private volatile boolean closed;
     private volatile @Nullable String whyNoReads;
@@ -26,6 +28,7 @@ final class Reception {
     Reception(Services services, CallMonitor monitor) {
         this.monitor = monitor;
         this.services = services;
+        this.largeReads = new LargeReads(services.settings().heap().readsInProgress());
         this.clockId = services.loop().random().nextInt() | 1;
     }
 
@@ -37,15 +40,19 @@ final class Reception {
         }
         long own = cluster;
         Arrival arrival = Arrival.of(link, request, services.loop().nanos(), sharedMachine, clockId);
+        long readBytes = LargeReads.bytesOf(request);
+        boolean fits = largeReads.enter(readBytes);
         Caller caller = new Caller(
-                link,
-                request.getCall(),
-                own,
-                services.version().current(),
-                services.clock(),
-                arrival,
-                reply -> monitor.answered(link, request, reply, arrival.nanos()));
+                link, request.getCall(), own, services.version().current(), services.clock(), arrival, reply -> {
+                    largeReads.leave(readBytes);
+                    monitor.answered(link, request, reply, arrival.nanos());
+                });
         Message.Builder refusal = refusal(link, request, own);
+        if (refusal == null && !fits) {
+            services.counters().count(Counters.Event.QUERIES_OVERLOADED);
+            refusal = Wire.failed(
+                    Failure.Code.OVERLOADED, "the server has too many queries: large ones fill its memory for them");
+        }
         if (refusal != null) {
             caller.accept(refusal);
         }

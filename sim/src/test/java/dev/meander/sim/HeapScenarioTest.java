@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
@@ -19,6 +20,10 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.QueryRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -161,6 +166,43 @@ class HeapScenarioTest {
                         .hits())
                 .hasSize(items + 1);
         stage.finish();
+    }
+
+    @Test
+    void largeReadsThatWaitAreRefusedOnceTheyFillTheirRoom() {
+        Stage stage = stage(Map.of());
+        stage.put(bike(0), HERE);
+        stage.world.runFor(2 * SECONDS);
+        Machine cold = stage.cluster.machines.getLast();
+        cold.stop(false);
+        cold.drive.readNanos = 30 * SECONDS;
+        cold.start();
+        stage.world.runFor(5 * SECONDS);
+        SimLoop loop = new SimLoop(stage.cluster.network.add("raw", 0));
+        Calls calls = new Calls(loop, stage.cluster.network.attach(loop));
+        QueryRequest.Builder query = QueryRequest.newBuilder()
+                .setLat(HERE.lat())
+                .setLon(HERE.lon())
+                .setRadiusM(100)
+                .addLayers("bikes");
+        IntStream.range(0, 250).forEach(i -> query.addLayers(i + "x".repeat(120)));
+
+        for (int round = 0; round < 2; round++) {
+            List<Message> replies = new ArrayList<>();
+            for (int i = 0; i < 100; i++) {
+                loop.at(
+                        stage.world.now() + i * MILLIS,
+                        () -> calls.call(
+                                cold.computer.address(),
+                                Message.newBuilder().setQuery(query),
+                                5 * SECONDS,
+                                replies::add));
+            }
+            stage.cluster.await("every reply", 10, () -> replies.size() == 100);
+            assertThat(replies)
+                    .filteredOn(reply -> reply.getFailure().getCode() == Failure.Code.OVERLOADED)
+                    .hasSizeBetween(75, 90);
+        }
     }
 
     private static Stage stage(Map<String, String> settings) {

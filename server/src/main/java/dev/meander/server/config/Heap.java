@@ -16,6 +16,11 @@ public record Heap(long bytes) {
         return share(128 << 20, 16);
     }
 
+    /** Large reads that have yet to be answered. */
+    public long readsInProgress() {
+        return share(512 << 20, 8);
+    }
+
     /** Changes that the homes here have logged, and that the ground has yet to follow. */
     public long pendingChanges() {
         return bytes / 4;

@@ -1,5 +1,6 @@
 package dev.meander.server.home;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -96,7 +97,8 @@ class ForwardingTest {
     private void move(int items, int from, int to) {
         for (int i = 0; i < items; i++) {
             Change patch = Change.newBuilder()
-                    .setName(ItemName.of("bikes", "b" + sent++).toWire())
+                    .setName(ItemName.of("bikes".getBytes(UTF_8), ("b" + sent++).getBytes(UTF_8))
+                            .toWire())
                     .setArrive(true)
                     .setOrigin(100L * from + 1)
                     .setCell(100L * to + 2)

@@ -102,11 +102,13 @@ class LogRoomTest {
         boolean stopped;
 
         Follower(int savedEntries) {
-            RaftState.Builder saved = RaftState.newBuilder().setTerm(1).setBaseIndex(1).setBaseTerm(1);
+            RaftState.Builder saved =
+                    RaftState.newBuilder().setTerm(1).setBaseIndex(1).setBaseTerm(1);
             for (int i = 0; i < savedEntries; i++) {
                 saved.addEntries(ENTRY);
             }
-            Members members = Members.newBuilder().addAllVoters(List.of(1L, 2L, 3L)).build();
+            Members members =
+                    Members.newBuilder().addAllVoters(List.of(1L, 2L, 3L)).build();
             raft = new Raft(7, 2, saved.build(), members, 10, new SplittableRandom(1));
             account = room.open(raft, false);
         }
