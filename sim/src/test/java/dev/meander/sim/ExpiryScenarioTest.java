@@ -20,9 +20,11 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
+import dev.meander.wire.Report;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -133,13 +135,7 @@ class ExpiryScenarioTest {
     void withoutTheTimeAWriteThatNeedsItIsRefusedAndAnExportWaits() {
         Stage stage = new Stage(1, 3, Map.of());
         write(stage, 0, null, 600);
-        stage.cluster.network.setCensor(message -> {
-            Message.Builder copy = message.toBuilder();
-            if (message.getControl().hasReport()) {
-                copy.getControlBuilder().getReportBuilder().clearTime();
-            }
-            return copy.build();
-        });
+        censorReports(stage, Report.Builder::clearTime);
         restartAll(stage, () -> {});
         stage.client.onFailure(_ -> {});
 
@@ -212,10 +208,18 @@ class ExpiryScenarioTest {
         stage.finish();
     }
 
-    /** As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. */
-    @Test
-    void aDeadlineCountsFromAfterAPauseThatStoppedTheClocks() {
+    /**
+     * As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. Where reports
+     * lack the kept time, as those of 0.3.0 do, the time leaps with them.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadlineCountsFromAfterAPauseThatStoppedTheClocks(boolean timeLeaps) {
         Stage stage = new Stage(1, 3, Map.of());
+        if (timeLeaps) {
+            censorReports(stage, Report.Builder::clearKeptTime);
+            restartAll(stage, () -> {});
+        }
         write(stage, 0, null, 600);
         List<Runnable> resumes = stage.cluster.machines.stream()
                 .map(machine -> machine.computer.suspend())
@@ -259,6 +263,16 @@ class ExpiryScenarioTest {
         stage.world.runFor(20 * SECONDS);
         stage.lead(bike(0).stored().homeKey(), ahead);
         stage.lead(Key.FIRST, ahead);
+    }
+
+    private static void censorReports(Stage stage, Consumer<Report.Builder> censor) {
+        stage.cluster.network.setCensor(message -> {
+            Message.Builder copy = message.toBuilder();
+            if (message.getControl().hasReport()) {
+                censor.accept(copy.getControlBuilder().getReportBuilder());
+            }
+            return copy.build();
+        });
     }
 
     private static void restartAll(Stage stage, Runnable whileDown) {
