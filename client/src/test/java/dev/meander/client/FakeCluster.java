@@ -32,9 +32,9 @@ final class FakeCluster implements Network {
     final VirtualLoop loop;
     final FakeStore store;
     /** Where the ranges really are. */
-    final ClusterMap truth = new ClusterMap(1);
+    ClusterMap truth = new ClusterMap(1);
     /** What map requests are told. */
-    final ClusterMap published = new ClusterMap(2);
+    ClusterMap published = new ClusterMap(2);
 
     long clockJumpMicros;
 
@@ -110,6 +110,17 @@ final class FakeCluster implements Network {
             published.learn(hint);
         }
         return hint.getRange().getId();
+    }
+
+    /** All servers start again from copies of their disks that were made at the beginning. The items stay. */
+    void restore() {
+        List<Server> roster = published.servers();
+        truth = new ClusterMap(3);
+        published = new ClusterMap(4);
+        roster.forEach(published::learn);
+        generation = 0;
+        place(Span.GROUND, 1, 2, 3);
+        place(Span.HOMES, 1, 2, 3);
     }
 
     AsyncClient client() {

@@ -154,6 +154,35 @@ public final class ClusterMap {
         reply.getRangesList().forEach(this::learn);
     }
 
+    /** Whether every ground and home key has a route. */
+    public boolean isWhole() {
+        Key reached = Key.FIRST;
+        for (Route route : routes.values()) {
+            if (route.span.start().equals(reached)) {
+                reached = route.span.end();
+            }
+        }
+        return !reached.isBefore(Key.CONTROL);
+    }
+
+    /** Whether it has a newer descriptor than the other for some key. */
+    public boolean isAheadOf(ClusterMap other) {
+        return other.routes.values().stream()
+                .anyMatch(theirs -> routes(theirs.span).stream()
+                        .anyMatch(own ->
+                                own.range().getGeneration() > theirs.range().getGeneration()));
+    }
+
+    /** Forgets all that it has heard, and takes the other's word. Positions go on rising. */
+    public synchronized void replaceWith(ClusterMap other) {
+        routes.clear();
+        servers.clear();
+        changes.clear();
+        serverCount = 0;
+        other.servers().forEach(this::learn);
+        other.routes.values().forEach(route -> add(route.span, route.hint));
+    }
+
     public MapReply changesSince(MapRequest request) {
         MapReply.Builder reply =
                 MapReply.newBuilder().setFeed(feed).setPosition(position).setElectionMs(failover.electionMs());

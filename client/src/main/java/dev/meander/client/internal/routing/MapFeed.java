@@ -1,7 +1,5 @@
 package dev.meander.client.internal.routing;
 
-import dev.meander.geo.Key;
-import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Canvass;
 import dev.meander.protocol.ClusterMap;
@@ -50,6 +48,10 @@ public final class MapFeed {
     private int source;
     private volatile Contacts contacts;
     private MapRequest next = MapRequest.getDefaultInstance();
+
+    /** All that a new source has said, until that is a whole map. */
+    private @Nullable ClusterMap told;
+
     private boolean busy;
     private boolean wanted;
     private boolean closed;
@@ -125,13 +127,7 @@ public final class MapFeed {
 
     /** Whether every ground and home key has a route. */
     public boolean isWhole() {
-        Key reached = Key.FIRST;
-        for (ClusterMap.Route route : map.routes(Span.ALL)) {
-            if (route.span().start().equals(reached)) {
-                reached = route.span().end();
-            }
-        }
-        return !reached.isBefore(Key.CONTROL);
+        return map.isWhole();
     }
 
     private void schedulePoll() {
@@ -213,7 +209,11 @@ public final class MapFeed {
 
     private void learn(String address, MapReply reply) {
         long before = map.position();
+        if (reply.getFeed() != next.getFeed() && before != 0) {
+            told = new ClusterMap(0);
+        }
         map.learn(reply);
+        boolean replaced = takesSourcesWord(reply);
         next = MapRequest.newBuilder()
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())
@@ -222,10 +222,33 @@ public final class MapFeed {
         if (map.position() != before) {
             newsNanos = loop.nanos();
         }
-        if (reply.getServersCount() > 0) {
-            reply.getServersList().forEach(server -> peers.learn(Objects.requireNonNull(map.server(server.getId()))));
+        if (replaced || reply.getServersCount() > 0) {
+            (replaced ? map.servers() : reply.getServersList())
+                    .forEach(server -> peers.learn(Objects.requireNonNull(map.server(server.getId()))));
             listSources(address);
         }
+    }
+
+    /**
+     * A cluster that is restored from copies of its disks goes back, and the newest descriptors are then of ranges that
+     * no longer exist. So a new source's whole map replaces one that is ahead of it, as if the client were new. If that
+     * source is only behind, this costs redirects.
+     */
+    private boolean takesSourcesWord(MapReply reply) {
+        ClusterMap theirs = told;
+        if (theirs == null) {
+            return false;
+        }
+        theirs.learn(reply);
+        if (reply.getMore() || !theirs.isWhole()) {
+            return false;
+        }
+        told = null;
+        boolean ahead = map.isAheadOf(theirs);
+        if (ahead) {
+            map.replaceWith(theirs);
+        }
+        return ahead;
     }
 
     private void listSources(String current) {
