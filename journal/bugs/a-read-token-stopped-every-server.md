@@ -11,6 +11,9 @@ knows that version, it would have switched the cluster to it for good. The clock
 **Fix.** The relay makes a new message of the request's body and its own cluster version. It also refuses a request that its own fields could take past a frame's limit,
 which closed the link that other clients' calls share. Control requests and drops, the other things that servers pass on, were rebuilt from their bodies already.
 
+A server of 0.3.0 still passes the version on, so a server takes up none from a ping, a locate or a write. It cannot tell a drop that was passed on from a peer's own, so until the last server
+of 0.3.0 is gone, a write token can still do the harm.
+
 **Cost.** A relayed locate brings no caller's clock, so the home renews its lease before it answers.
 
 **Test.** `RelayTest`.

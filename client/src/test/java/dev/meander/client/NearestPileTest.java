@@ -15,7 +15,7 @@ class NearestPileTest {
 
     private final FakeCluster cluster = new FakeCluster(3, 1);
     private final AsyncClient client =
-            cluster.client(options -> options.withPageBytes(2000).withMaxAnswerBytes(70_000));
+            cluster.client(options -> options.withPageBytes(500).withMaxAnswerBytes(70_000));
 
     @BeforeEach
     void fill() {

@@ -112,7 +112,8 @@ class OccupancyTest {
 
         server.run(() -> deaf.send(reply));
         for (int i = 0; i < 3; i++) {
-            server.run(() -> reading.send(reply));
+            // Held on its own thread, the client reads nothing until the reply is counted.
+            client.run(() -> server.run(() -> reading.send(reply)));
             assertThat(next(client.received).getCall()).isOne();
         }
 

@@ -125,7 +125,13 @@ public final class Calls {
                 || cluster == 0
                 || message.getCluster() != cluster
                 || link.access() != Link.Access.PEER
+                || mayBeAClients(message)
                 || understands.test(message.getVersion());
+    }
+
+    /** A server of 0.3.0 passes these on with whatever version their client has put in them. */
+    private static boolean mayBeAClients(Message message) {
+        return message.hasPing() || message.hasLocate() || message.hasWrite();
     }
 
     public long cluster() {

@@ -19,6 +19,7 @@ import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Server;
 import dev.meander.wire.Write;
@@ -69,6 +70,24 @@ class RelayTest implements Loop, Network {
 
         assertThat(far.sent.size()).isZero();
         assertThat(client.sent.getFirst().getFailure().getCode()).isEqualTo(Failure.Code.TOO_LARGE);
+    }
+
+    @Test
+    void aVersionThatAnEarlierReleaseHasPassedOnIsNotTakenUp() {
+        List<Integer> heard = new ArrayList<>();
+        Calls calls = new Calls(this, this);
+        calls.setCluster(CLUSTER);
+        calls.setVersion(() -> 1, heard::add);
+        Link.Handler server = calls.serve("n2:1", (_, _) -> {});
+        Message.Builder message = Message.newBuilder().setCluster(CLUSTER);
+
+        server.received(
+                far, message.setVersion(99).setPing(Ping.getDefaultInstance()).build());
+        server.received(
+                far,
+                message.setVersion(2).setPeer(PeerBatch.getDefaultInstance()).build());
+
+        assertThat(heard).containsExactly(2);
     }
 
     private void pass(Message.Builder request) {
@@ -137,7 +156,7 @@ class RelayTest implements Loop, Network {
 
         @Override
         public Access access() {
-            return Access.READ;
+            return Access.PEER;
         }
 
         @Override
