@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import static dev.meander.client.VirtualLoop.MS;
 import static dev.meander.wire.Message.BodyCase.LOCATE;
+import static dev.meander.wire.Message.BodyCase.MAP;
 import static dev.meander.wire.Message.BodyCase.QUERY;
 import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +66,21 @@ class OverloadTest {
                         .thenRun(() -> cluster.loop.spend(cluster.loop.nanos() < warmNanos ? 15 * MS / 16 : MS / 16)));
 
         assertThat(endings).allMatch(ending -> ending.error.isEmpty());
+    }
+
+    @Test
+    void aRefusalRenewsTheMapBeforeTheRangeIsThrottled() {
+        AsyncClient client = cluster.client();
+        cluster.loop.await(client.search(HERE));
+        cluster.loop.runFor(500 * MS);
+        int maps = cluster.received(MAP).size();
+        IntStream.rangeClosed(1, 3).forEach(server -> cluster.server(server).overloaded = true);
+
+        CompletableFuture<?> refused = client.search(HERE);
+        cluster.loop.runFor(300 * MS);
+
+        assertThat(refused).isCompletedExceptionally();
+        assertThat(cluster.received(MAP)).hasSize(maps + 1);
     }
 
     @Test

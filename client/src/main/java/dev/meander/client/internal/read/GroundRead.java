@@ -296,7 +296,12 @@ abstract class GroundRead<W extends Routed> extends Operation {
                 exclude(ask.peer);
                 boolean covered = ask.overdue || awaitsLiveServer() || waitsOutOverload();
                 if (!covered) {
-                    ask.work.forEach(part -> cluster.throttle.refused(part.route()));
+                    for (W part : ask.work) {
+                        if (cluster.throttle.refused(part.route())) {
+                            // The range may have split, and its quiet parts are not to be throttled with the crowd.
+                            cluster.feed.refresh();
+                        }
+                    }
                 }
                 if (!covered
                         && (overloaded

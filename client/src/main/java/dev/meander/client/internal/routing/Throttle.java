@@ -38,9 +38,10 @@ public final class Throttle {
         return !ranges.isEmpty();
     }
 
-    /** A server of this route has refused a read as overloaded. */
-    public void refused(Route route) {
+    /** A server of this route has refused a read as overloaded. Returns whether that is news. */
+    public boolean refused(Route route) {
         Overload overload = current(route);
+        boolean news = overload == null;
         if (overload == null) {
             if (ranges.size() >= MAX_RANGES) {
                 ranges.clear();
@@ -49,6 +50,7 @@ public final class Throttle {
             ranges.put(route.range().getId(), overload);
         }
         overload.refusedNanos = loop.nanos();
+        return news;
     }
 
     public void served(Route route) {
