@@ -14,6 +14,7 @@ package dev.meander.server.home;
  *       than one if it was quicker than {@link #TARGET_NANOS}, and less if slower. So a queue that is offered too much
  *       settles at that wait, and never runs dry. Time spent stalled does not count against a write. It is prompt again once it is neither late nor refusing.
  *       While its server is catching up after a failure it takes every write, unless it was overloaded before that.
+ *       Unless it has refused lately, it takes writes on loan while none finishes, and is stalled again if that lasts.
  *   <li><b>Stuck</b>: it holds a write that has waited longer than a failure explains. It takes none.
  * </ul>
  */
@@ -26,6 +27,9 @@ final class Admission {
 
     /** A queue that has refused writes in so many ticks is overloaded, whether or not a server fails as well. */
     private static final int OVERLOADED_TICKS = 8;
+
+    /** Longer than a slow disk leaves between two syncs, and shorter than an election. */
+    private static final long STANDSTILL_NANOS = 3 * LATE_NANOS;
 
     private enum State {
         PROMPT,
@@ -51,6 +55,16 @@ final class Admission {
 
     private boolean catchingUp;
 
+    /** Whether a write has finished since the last tick. */
+    private boolean moved;
+
+    private long lastWaitedNanos;
+    /** For how long, in whole ticks, writes have waited and none has finished. */
+    private long stillNanos;
+
+    /** How many writes that could have waited it has invited since the last tick. */
+    private int invited;
+
     /** Says whether a server has failed so lately that the writes which it held up may still be in the queues. */
     void setCatchingUp(boolean catchingUp) {
         this.catchingUp = catchingUp;
@@ -58,6 +72,10 @@ final class Admission {
 
     /** Called every tick. {@code waitedNanos} is the age of the oldest write, or 0 if there is none. */
     void observe(int length, long waitedNanos, long stallNanos) {
+        stillNanos = moved || length == 0 ? 0 : stillNanos + Math.max(0, waitedNanos - lastWaitedNanos);
+        lastWaitedNanos = waitedNanos;
+        moved = false;
+        invited = 0;
         if (waitedNanos <= LATE_NANOS && !refused) {
             state = State.PROMPT;
             credit = 0;
@@ -72,6 +90,8 @@ final class Admission {
             state = State.STALLED;
         } else if (state == State.STUCK) {
             state = State.DRAINING;
+        } else if (stillNanos > STANDSTILL_NANOS && refusingTicks == 0) {
+            state = State.STALLED;
         }
         refusedNanos = refused ? finishedNanos : refusedNanos;
         refusingTicks = finishedNanos - refusedNanos > stallNanos ? 0 : refusingTicks + (refused ? 1 : 0);
@@ -87,6 +107,8 @@ final class Admission {
 
     void finished(int writes, long beganNanos, long nowNanos) {
         finishedNanos = nowNanos;
+        moved = true;
+        stillNanos = 0;
         if (state == State.STALLED && nowNanos - beganNanos > LATE_NANOS) {
             state = State.DRAINING;
             drainingSinceNanos = nowNanos;
@@ -106,12 +128,26 @@ final class Admission {
         return state != State.PROMPT;
     }
 
+    /**
+     * Whether a write that could wait, such as an expiry, should come now. A late queue invites a few in each tick, and
+     * gives the credit for them, so that they neither cost a client's write its place nor keep the queue refusing.
+     */
+    boolean invite() {
+        if (state == State.PROMPT) {
+            return true;
+        }
+        boolean invites = state != State.STUCK && invited < SHORT && credit >= 0;
+        invited += invites ? 1 : 0;
+        credit += invites ? 1 : 0;
+        return invites;
+    }
+
     /** Whether the queue takes one more write, which is then charged to it. */
     boolean admit() {
         if (state != State.DRAINING || (catchingUp && !isOverloaded())) {
             return state != State.STUCK;
         }
-        boolean paid = credit >= 1;
+        boolean paid = credit >= 1 || (stillNanos > 0 && refusingTicks == 0);
         credit -= paid ? 1 : 0;
         refused |= !paid;
         return paid;

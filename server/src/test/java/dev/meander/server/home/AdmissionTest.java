@@ -41,6 +41,32 @@ class AdmissionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 90})
+    void aStallJustAfterASlowSpellRefusesNothing(int millisAfterTick) {
+        run(300, 1, 0);
+        run(1500 + millisAfterTick, 1, 1);
+        assertThat(refused).isZero();
+        assertThat(admission.isLate()).isTrue();
+
+        run(2200, 1, 0);
+        assertThat(refused).isZero();
+        run(3000, 1, CAPACITY);
+        assertThat(refused).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {130, 250, 400})
+    void aQueueThatFinishesInLumpsIsStillKeptShort(int lumpMillis) {
+        long longest = 0;
+        for (int lump = 0; lump < 100; lump++) {
+            run(lumpMillis - 1, 30, 0);
+            run(1, 30, lumpMillis * CAPACITY);
+            longest = lump < 50 ? 0 : Math.max(longest, longestNanos);
+        }
+        assertThat(longest).isLessThan(2000 * MS);
+    }
+
     @Test
     void aStallThatOutlastsAFailureRefusesEverythingUntilItEnds() {
         run(4200, 1, 0);
