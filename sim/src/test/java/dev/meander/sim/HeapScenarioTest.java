@@ -6,6 +6,8 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
@@ -165,6 +167,37 @@ class HeapScenarioTest {
                         .readNow(Question.search(new Area.Circle(FAR, 1)))
                         .hits())
                 .hasSize(items + 1);
+        stage.finish();
+    }
+
+    @Test
+    void movesAreRefusedWhileTheirNotesFillTheirRoomAndNewItemsAreNot() {
+        long heapBytes = 4 << 20;
+        Stage stage = new Stage(1, 3, new Settings(Map.of("notes.retention-ms", "120000"), new Heap(heapBytes)));
+        List<Name> names = IntStream.range(0, 20)
+                .mapToObj(i -> new Name("bikes", i + "x".repeat(500)))
+                .toList();
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int round = 0; round < 300 && outcomes.stream().allMatch(each -> each.error() == null); round++) {
+            outcomes.clear();
+            stage.client.write(
+                    names.stream()
+                            .map(name -> Edit.put(name, stage.town.place()))
+                            .toList(),
+                    outcomes::addAll);
+            stage.cluster.await("the moves", 60, () -> !outcomes.isEmpty());
+            stage.world.runFor(50 * MILLIS);
+        }
+
+        assertThat(outcomes)
+                .anyMatch(each -> each.error() != null && each.error().code() == ErrorCode.OVERLOADED);
+        assertThat(stage.cluster.machines.getFirst().node().groundReplicas().stream()
+                        .mapToLong(replica -> replica.state().noteBytes())
+                        .sum())
+                .isBetween(heapBytes * 3 / 8, heapBytes / 2);
+        stage.put(bike(0), stage.town.place());
+        stage.world.runFor(140 * SECONDS);
+        stage.put(names.getFirst(), stage.town.place());
         stage.finish();
     }
 

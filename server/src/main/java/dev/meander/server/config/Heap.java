@@ -86,6 +86,11 @@ public record Heap(long bytes) {
         return Math.max(forRanges / 4, share(16 << 20, 16));
     }
 
+    /** The notes that moves and deletes have left: three quarters of the ranges' memory, or of what it is by default. */
+    long notes(long forRanges) {
+        return Math.max(forRanges, forRanges(0)) / 4 * 3;
+    }
+
     /** {@code most} bytes, or one of so many parts of a heap that is too small for that. */
     private long share(long most, int parts) {
         return Math.min(most, bytes / parts);

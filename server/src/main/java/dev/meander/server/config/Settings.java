@@ -77,6 +77,11 @@ public final class Settings {
         return heap.keptEntries(memoryBytes());
     }
 
+    /** The most that notes may take before moves are refused. */
+    public long noteBytes() {
+        return heap.notes(memoryBytes());
+    }
+
     public Heap heap() {
         return heap;
     }

@@ -21,6 +21,7 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReplyOrBuilder;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,9 @@ public final class StepService {
     private final Map<Long, Gathering> byRange = new HashMap<>();
     private long surveyedNanos = Long.MIN_VALUE / 2;
     private boolean allWritable;
+
+    /** For one range. Once all together have too many notes, only those that have few may get more. */
+    private long mostNoteBytes = Long.MAX_VALUE;
 
     /** Of the items in results that wait for their entries to be complete. */
     private long forwardedBytes;
@@ -165,16 +169,24 @@ public final class StepService {
             request.getStepsList().forEach(step -> addRoute(keyOf(step), hints));
             reply.addAllHints(hints);
         }
-        return Message.newBuilder().setStepReply(reply.setAllWritable(allWritable()));
+        survey();
+        reply.setAllWritable(allWritable).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
+        return Message.newBuilder().setStepReply(reply);
     }
 
-    private boolean allWritable() {
+    private void survey() {
         long now = services.loop().nanos();
         if (now - surveyedNanos > SURVEY_NANOS) {
             surveyedNanos = now;
-            allWritable = replicas.overlapping(Span.GROUND).stream().allMatch(Replica::seemsWritable);
+            Collection<Replica> ground = replicas.overlapping(Span.GROUND);
+            long room = services.settings().noteBytes();
+            boolean full = ground.stream()
+                            .mapToLong(replica -> replica.state().noteBytes())
+                            .sum()
+                    > room;
+            mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;
+            allWritable = !full && ground.stream().allMatch(Replica::seemsWritable);
         }
-        return allWritable;
     }
 
     private void addRoute(Key key, Set<RangeHint> hints) {

@@ -1,10 +1,13 @@
 package dev.meander.server.home;
 
+import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
+
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Replicas;
@@ -109,6 +112,19 @@ final class GroundCaller {
     Failure admit(Key key) {
         GroundTarget target = existingTarget(services.map().route(key));
         return target == null ? null : target.admit(services.loop().nanos());
+    }
+
+    /** After a {@link #check}: why no item should leave this key now, or null. Its note would stay for the retention time. */
+    @Nullable
+    Failure admitDeparture(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target == null || !target.hasTooManyNotes()
+                ? null
+                : Overload.refuse(
+                        services.counters(),
+                        WRITES_GROUND_BEHIND,
+                        describeOwner(key)
+                                + " has no memory for more moves and deletes until it has forgotten earlier ones");
     }
 
     private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {

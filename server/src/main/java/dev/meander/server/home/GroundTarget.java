@@ -60,6 +60,7 @@ final class GroundTarget {
     private long probedNanos = LONG_AGO;
     private boolean due;
     private boolean probing;
+    private boolean notesFull;
 
     GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
         this.services = services;
@@ -100,6 +101,11 @@ final class GroundTarget {
                 : cause != null
                         ? cause
                         : Wire.failure(Failure.Code.UNAVAILABLE, "range " + id() + " has stopped taking writes");
+    }
+
+    /** As of the range's last reply. */
+    boolean hasTooManyNotes() {
+        return notesFull;
     }
 
     void add(Step step) {
@@ -254,6 +260,7 @@ final class GroundTarget {
         heardNanos = Math.max(heardNanos, call.sentNanos);
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
+        notesFull = reply.getNotesFull();
         reply.getHintsList().forEach(services.map()::learn);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
@@ -291,6 +298,7 @@ final class GroundTarget {
         heardNanos = Math.max(heardNanos, probedNanos);
         answeredNanos = services.loop().nanos();
         reply.getStepReply().getHintsList().forEach(services.map()::learn);
+        notesFull = reply.getStepReply().getNotesFull();
         lead(asked);
         survey();
         for (Probe probe : waiting) {

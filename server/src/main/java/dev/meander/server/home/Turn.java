@@ -180,7 +180,10 @@ final class Turn implements GroundCaller.Sender {
     private void check(long origin) {
         Key to = cell == HomeRow.NOWHERE ? null : name.groundKey(cell);
         Key from = origin == HomeRow.NOWHERE ? null : name.groundKey(origin);
-        home.ground.check(to, from, failure -> {
+        // A patch that keeps the position has no cell of its own.
+        boolean leaves = cell != origin && !write().getPatch().getKeepPosition();
+        home.ground.check(to, from, refusal -> {
+            Failure failure = refusal == null && from != null && leaves ? home.ground.admitDeparture(from) : refusal;
             if (!home.isCurrent()) {
                 home.end();
             } else if (failure == null) {
