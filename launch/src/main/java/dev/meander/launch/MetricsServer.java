@@ -122,9 +122,11 @@ final class MetricsServer implements AutoCloseable {
         runtime.close();
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failure to close.
     private void serve(Channel channel) {
         callers.enter(channel);
-        Future<?> timer = channel.eventLoop().schedule(() -> channel.close(), CONNECTION_SECONDS, TimeUnit.SECONDS);
+        Runnable hangUp = channel::close;
+        Future<?> timer = channel.eventLoop().schedule(hangUp, CONNECTION_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> {
             timer.cancel(false);
             waiting.remove(channel);
