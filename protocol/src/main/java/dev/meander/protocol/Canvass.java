@@ -32,6 +32,8 @@ public final class Canvass {
     private static final long TIMEOUT_NANOS = 1_000_000_000;
 
     /**
+     * What the addresses have said.
+     *
      * @param cluster 0 if none answered, or the addresses disagree
      * @param doubtful the cluster has one server, and the silent addresses may be those of the cluster that is meant
      * @param answers by address; those from servers that are in no cluster name none
