@@ -119,7 +119,7 @@ class DropScenarioTest {
         Stage stage = withDistantHome(seed);
         List<Drop> seen = new ArrayList<>();
         loseSteps(stage, drop -> seen.add(drop) && seen.getFirst().equals(drop));
-        begin(stage.client, client -> client.dropLayer("bikes"));
+        var _ = begin(stage.client, client -> client.dropLayer("bikes"));
         stage.world.runFor(500 * MILLIS);
         assertThat(seen).isNotEmpty();
         stage.world.after(World.SECONDS, () -> loseSteps(stage, _ -> false));

@@ -64,7 +64,7 @@ class ReloadScenarioTest {
             fill(layer + "-once");
             nemesis.inject(stage.world.pick(FAULTS));
             nemesis.inject(stage.world.pick(FAULTS));
-            call(hasty, client -> client.dropLayer(layer + "-once"));
+            var _ = call(hasty, client -> client.dropLayer(layer + "-once"));
             repeat(hasty, client -> client.dropLayer(layer), _ -> true);
             fill(layer);
         }

@@ -62,7 +62,7 @@ public final class Contents {
         return check(dir, threads, false);
     }
 
-    /** @param mixedShares whether shares of one cluster may be of different backups */
+    /** With {@code mixedShares}, shares of one cluster may be of different backups. */
     public static Contents check(Path dir, int threads, boolean mixedShares) throws IOException {
         List<Manifest> manifests = manifests(dir, files(dir));
         if (manifests.isEmpty()) {
