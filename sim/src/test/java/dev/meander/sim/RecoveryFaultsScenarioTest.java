@@ -1,6 +1,5 @@
 package dev.meander.sim;
 
-import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import dev.meander.client.Hit;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -75,8 +75,8 @@ class RecoveryFaultsScenarioTest {
         replaceDisks(n1, n2);
         Operator.Run run = operator.begin(true);
         if (fenced) {
-            cluster.await("the fence", 30, () -> run.hasSaid("Fencing"));
-            world.runFor(MILLIS);
+            suspendAt(run, request -> request.getSurvey().getSpansCount() > 0 && run.hasSaid("Fencing"))
+                    .run();
         } else {
             world.runFor(4 * SECONDS);
         }
@@ -212,23 +212,32 @@ class RecoveryFaultsScenarioTest {
                 cluster.network.separate(List.of(n1.computer), List.of(n2.computer, n3.computer)),
                 cluster.network.separate(List.of(n2.computer), List.of(n3.computer)));
         world.runFor(5 * SECONDS);
+        cluster.network.setCensor(message -> {
+            RecoveryRequest request = message.getRecovery();
+            boolean later = request.hasDiscard()
+                    || request.getRevive().getRangesList().stream()
+                            .anyMatch(range -> RangeKind.of(range) != RangeKind.GROUND);
+            return later ? message.toBuilder().setCancel(0).build() : message;
+        });
         Operator.Run run = operator.begin(true);
         cluster.await("new ground", 60, () -> cluster.rangeOf(Key.FIRST).getRevived());
         run.interrupt();
         world.runFor(SECONDS);
+        cluster.network.setCensor(message -> message);
         Machine founder = founderOfGround();
         founder.stop(false);
         heals.forEach(Runnable::run);
+        world.runFor(10 * SECONDS);
         for (Machine other : cluster.running()) {
             other.stop(false);
             other.start();
             world.runFor(10 * SECONDS);
         }
-        boolean saved = client.writeNow(Edit.put(Stage.bike(BIKES), PARIS)).saved();
+        assertThat(client.writeNow(Edit.put(Stage.bike(BIKES), PARIS)).saved()).isFalse();
 
         founder.start();
         operator.recover();
-        assertThat(everything()).hasSize(saved ? BIKES + 1 : BIKES);
+        assertThat(everything()).hasSize(BIKES);
     }
 
     @Test
@@ -236,6 +245,8 @@ class RecoveryFaultsScenarioTest {
         cluster.machines.forEach(machine -> machine.stop(true));
         n3.wipe();
         cluster.machines.forEach(Machine::start);
+        cluster.network.setCensor(message ->
+                message.hasSnapshot() ? message.toBuilder().setCancel(0).build() : message);
         Operator.Run run = operator.begin(true);
         cluster.await(
                 "the old replicas to go",
@@ -247,7 +258,9 @@ class RecoveryFaultsScenarioTest {
                                         .count()
                                 == 1);
         run.interrupt();
+        world.runFor(2 * SECONDS);
         replaceDisks(founderOfGround());
+        cluster.network.setCensor(message -> message);
 
         operator.recover();
         assertThat(everything()).hasSize(BIKES);
