@@ -153,6 +153,7 @@ final class NodeHost implements Host {
     public DiskState diskState() {
         DiskState.Builder state = replicas.rollback.state().toBuilder();
         replicas.all().stream().filter(Replica::isQuarantined).forEach(replica -> state.addQuarantined(replica.id()));
+        replicas.all().stream().filter(replicas.admin()::isSealed).forEach(replica -> state.addSealed(replica.id()));
         return state.build();
     }
 

@@ -28,6 +28,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -208,16 +210,13 @@ class RecoveryFaultsScenarioTest {
     /** Otherwise they would take writes, which the next run gives up for the half-founded ranges. */
     @Test
     void replicasThatARunHasSealedStaySealedWhenTheyRestart() {
-        List<Runnable> heals = List.of(
-                cluster.network.separate(List.of(n1.computer), List.of(n2.computer, n3.computer)),
-                cluster.network.separate(List.of(n2.computer), List.of(n3.computer)));
-        world.runFor(5 * SECONDS);
+        List<Runnable> heals = separateAll();
         cluster.network.setCensor(message -> {
             RecoveryRequest request = message.getRecovery();
             boolean later = request.hasDiscard()
                     || request.getRevive().getRangesList().stream()
                             .anyMatch(range -> RangeKind.of(range) != RangeKind.GROUND);
-            return later ? message.toBuilder().setCancel(0).build() : message;
+            return later ? lost(message) : message;
         });
         Operator.Run run = operator.begin(true);
         cluster.await("new ground", 60, () -> cluster.rangeOf(Key.FIRST).getRevived());
@@ -240,13 +239,35 @@ class RecoveryFaultsScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    /** The ranges serve without it, and would look healthy. */
+    @Test
+    void aFenceThatReachedOneServerShowsInTheStatusUntilARunEndsIt() {
+        List<Runnable> heals = separateAll();
+        Operator.Run run = operator.begin(true);
+        AtomicInteger fences = new AtomicInteger();
+        cluster.network.setCensor(
+                message -> message.getRecovery().hasFence() && fences.getAndIncrement() > 0 ? lost(message) : message);
+        cluster.await("the fence", 60, () -> run.hasSaid("Fencing"));
+        world.runFor(SECONDS);
+        run.interrupt();
+        cluster.network.setCensor(message -> message);
+        heals.forEach(Runnable::run);
+        world.runFor(20 * SECONDS);
+        assertThat(everything()).hasSize(BIKES);
+        assertThat(stage.problems()).anyMatch(problem -> problem.contains("a recovery has stopped"));
+
+        assertThat(operator.recover().givenUp()).isEmpty();
+        stage.rest();
+        assertThat(stage.problems()).isEmpty();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
     @Test
     void theOtherCopiesAreKeptUntilTheNewRangeHasSpread() {
         cluster.machines.forEach(machine -> machine.stop(true));
         n3.wipe();
         cluster.machines.forEach(Machine::start);
-        cluster.network.setCensor(message ->
-                message.hasSnapshot() ? message.toBuilder().setCancel(0).build() : message);
+        cluster.network.setCensor(message -> message.hasSnapshot() ? lost(message) : message);
         Operator.Run run = operator.begin(true);
         cluster.await(
                 "the old replicas to go",
@@ -382,6 +403,20 @@ class RecoveryFaultsScenarioTest {
         cluster.startServers(3);
         stage.rest();
         return cluster.holders(cluster.rangeOf(Key.FIRST));
+    }
+
+    /** Each of the result heals some links. */
+    private List<Runnable> separateAll() {
+        List<Runnable> heals = List.of(
+                cluster.network.separate(List.of(n1.computer), List.of(n2.computer, n3.computer)),
+                cluster.network.separate(List.of(n2.computer), List.of(n3.computer)));
+        world.runFor(5 * SECONDS);
+        return heals;
+    }
+
+    /** In its place, one that does nothing and gets no reply. */
+    private static Message lost(Message message) {
+        return message.toBuilder().setCancel(0).build();
     }
 
     private Machine founderOfGround() {

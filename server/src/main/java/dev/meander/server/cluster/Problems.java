@@ -32,6 +32,7 @@ final class Problems {
     private final List<Long> withoutWholeCopy = new ArrayList<>();
     private final List<Long> damaged = new ArrayList<>();
     private final List<Long> held = new ArrayList<>();
+    private final List<Long> sealed = new ArrayList<>();
     private final List<Long> leaderless = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
     private final List<Long> noSpare = new ArrayList<>();
@@ -93,7 +94,7 @@ final class Problems {
                                 + " run and reach each other. If their disks are lost, run `meander recover`.");
     }
 
-    void inspect(RangeState state, int damagedCopies) {
+    void inspect(RangeState state, int damagedCopies, boolean anySealed) {
         RangeDescriptor range = state.range();
         int voters = range.getMembers().getVotersCount();
         List<Server> absent = new ArrayList<>();
@@ -123,6 +124,8 @@ final class Problems {
             tooFew.add(range.getId());
         } else if (state.leader() == 0 || (RangeKind.of(range) == RangeKind.GROUND && range.getReadersCount() == 0)) {
             leaderless.add(range.getId());
+        } else if (anySealed) {
+            sealed.add(range.getId());
         } else if (damagedCopies > 0) {
             damaged.add(range.getId());
         } else if (!absent.isEmpty()) {
@@ -185,6 +188,10 @@ final class Problems {
         add(
                 held,
                 "Ranges that a recovery has taken out of service",
+                "If none is running, run `meander recover --accept-loss` again.");
+        add(
+                sealed,
+                "Ranges with a replica that a recovery has stopped",
                 "If none is running, run `meander recover --accept-loss` again.");
         add(
                 tooFew,

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated list of servers as the control range's leader sees it: with who is alive, and what is proposed. */
@@ -207,13 +208,11 @@ final class Roster {
                 .toList();
     }
 
-    /** A range's id, once for each server that is up and has a damaged copy of it. */
-    Multiset<Long> quarantined() {
+    /** A range's id, once for each server that is up and lists it so. */
+    Multiset<Long> rangesIn(Function<DiskState, List<Long>> list) {
         long now = host.loop().nanos();
         Multiset<Long> ranges = HashMultiset.create();
-        inOrder.stream()
-                .filter(member -> isUp(member, now))
-                .forEach(member -> ranges.addAll(member.disk.getQuarantinedList()));
+        inOrder.stream().filter(member -> isUp(member, now)).forEach(member -> ranges.addAll(list.apply(member.disk)));
         return ranges;
     }
 

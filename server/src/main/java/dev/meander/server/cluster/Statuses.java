@@ -8,6 +8,7 @@ import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.StatusRequest;
@@ -70,14 +71,18 @@ final class Statuses {
         StatusReport report = new StatusReport(policy, servers);
         report.addSetups(roster.lastHeard(), host.version().current());
         Problems problems = new Problems(policy, servers, roster.detours(), roster.unconfirmed());
-        Multiset<Long> quarantined = roster.quarantined();
+        Multiset<Long> quarantined = roster.rangesIn(DiskState::getQuarantinedList);
+        Multiset<Long> sealed = roster.rangesIn(DiskState::getSealedList);
         ledger.view(view -> Slices.each(
                 host.loop(),
                 view.ranges(),
                 RANGES_PER_SLICE,
                 range -> {
                     report.add(range);
-                    problems.inspect(range, quarantined.count(range.range().getId()));
+                    problems.inspect(
+                            range,
+                            quarantined.count(range.range().getId()),
+                            sealed.contains(range.range().getId()));
                 },
                 () -> publish(report.current(problems, view.tiled(), planned, Timing.silence(host.map())))));
     }
