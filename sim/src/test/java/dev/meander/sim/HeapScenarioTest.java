@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
@@ -26,6 +27,8 @@ import dev.meander.sim.world.SimLoop;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -168,6 +171,45 @@ class HeapScenarioTest {
                         .hits())
                 .hasSize(items + 1);
         stage.finish();
+    }
+
+    @Test
+    void aWriteThatWaitsCountsWithTheWholeRequestThatItKeeps() {
+        Stage stage = stage(Map.of());
+        stage.put(bike(0), HERE);
+        Machine home = stage.leader(bike(0).stored().homeKey());
+        SimLoop loop = new SimLoop(stage.cluster.network.add("raw", 0));
+        Calls calls = new Calls(loop, stage.cluster.network.attach(loop));
+        // The first write of each request waits for the log. The second is refused at once, for having no client.
+        Write small = Write.newBuilder()
+                .setName(bike(0).stored().toWire())
+                .setClient(7)
+                .setDelete(true)
+                .build();
+        Write large = small.toBuilder()
+                .clearClient()
+                .setValue(ByteString.copyFrom(new byte[500_000]))
+                .build();
+        WriteRequest request =
+                WriteRequest.newBuilder().addWrites(small).addWrites(large).build();
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = SECONDS / 2);
+
+        List<Message> replies = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            loop.at(
+                    stage.world.now() + i * MILLIS,
+                    () -> calls.call(
+                            home.computer.address(),
+                            Message.newBuilder().setWrite(request),
+                            5 * SECONDS,
+                            replies::add));
+        }
+        stage.world.runFor(200 * MILLIS);
+
+        assertThat(replies)
+                .hasSizeBetween(10, 12)
+                .allMatch(reply ->
+                        reply.getWriteReply().getResults(0).getFailure().getCode() == Failure.Code.OVERLOADED);
     }
 
     @Test

@@ -19,7 +19,7 @@ final class PendingChanges {
     private static final int LEAST_ROOM = 16;
 
     /** The objects of one change. */
-    private static final int OVERHEAD_BYTES = 256;
+    private static final long OVERHEAD_BYTES = 256;
 
     /** One that is done leaves its version, and a null. */
     private long[] versions = new long[LEAST_ROOM];

@@ -16,6 +16,7 @@ final class WriteRoom {
     private long writes;
     private long bytes;
     private long pendingBytes;
+    private long requestBytes;
 
     WriteRoom(long maxWrites, Heap heap) {
         this.maxBytes = heap.writesInProgress();
@@ -29,11 +30,19 @@ final class WriteRoom {
     }
 
     boolean isFull() {
-        return writes >= maxWrites || bytes >= maxBytes || pendingBytes >= maxPendingBytes;
+        return writes >= maxWrites
+                || bytes >= maxBytes
+                || requestBytes >= 2 * maxBytes
+                || pendingBytes >= maxPendingBytes;
     }
 
     boolean isHalfFull() {
         return 2 * writes > maxWrites || 2 * bytes > maxBytes;
+    }
+
+    /** Negative once it is answered. A write shares its bytes with its request, so one that waits keeps all of that. */
+    void addRequest(long bytesOfRequest) {
+        requestBytes += bytesOfRequest;
     }
 
     void enter(int writeBytes) {

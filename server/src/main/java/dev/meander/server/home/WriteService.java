@@ -56,7 +56,11 @@ public final class WriteService {
     }
 
     public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
-        Outcomes outcomes = new Outcomes(request.getWritesCount(), reply);
+        int requestBytes = request.getSerializedSize();
+        Outcomes outcomes = new Outcomes(request.getWritesCount(), answer -> {
+            room.addRequest(-requestBytes);
+            reply.accept(answer);
+        });
         for (int i = 0; i < request.getWritesCount(); i++) {
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
@@ -79,6 +83,7 @@ public final class WriteService {
                 outcomes.set(position, result);
             }));
         }
+        room.addRequest(requestBytes);
         outcomes.countDown();
     }
 
