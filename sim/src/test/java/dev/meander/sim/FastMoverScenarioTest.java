@@ -128,7 +128,8 @@ class FastMoverScenarioTest {
 
     private void patch(Name name, int step) {
         Point side = step % 2 == 0 ? EAST : WEST;
-        Point place = new Point(side.lat() + step / 64 * 2e-7, side.lon() + step % 64 * 2e-7);
+        int row = step / 64;
+        Point place = new Point(side.lat() + row * 2e-7, side.lon() + step % 64 * 2e-7);
         stage.client.write(List.of(new Edit(name, place, 0, Change.Condition.NONE, MOVE)), outcomes -> {
             assertThat(outcomes.getFirst().error()).isNull();
             if (moving) {

@@ -2,9 +2,8 @@ package dev.meander.server.home;
 
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Write;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
@@ -22,7 +21,7 @@ final class Expirer {
         this.home = home;
     }
 
-    /** Starts deletes until so many are running. */
+    /** Starts deletes until so many are running, as far as the queues that they join have room to spare. */
     void tick(int most) {
         long expired = home.services.wallClock().expiredMillis();
         if (expired != 0 && home.state.mayBeDue(expired) && running.size() < most) {
@@ -34,15 +33,22 @@ final class Expirer {
     }
 
     private void delete(long expired, int most) {
-        List<ItemName> due = new ArrayList<>();
+        Set<ItemName> due = new LinkedHashSet<>();
         nextKey = home.state.table().due(nextKey, expired, name -> {
             ItemName item = new ItemName(name);
-            if (running.add(item)) {
+            if (!running.contains(item)) {
                 due.add(item);
             }
-            return running.size() < most;
+            return running.size() + due.size() < most;
         });
         for (ItemName name : due) {
+            if (!home.ground.invite(name.groundKey(home.state.table().cell(name)))) {
+                continue;
+            }
+            if (!home.log.invite()) {
+                return;
+            }
+            running.add(name);
             Write delete = Write.newBuilder()
                     .setName(name.toWire())
                     .setDelete(true)

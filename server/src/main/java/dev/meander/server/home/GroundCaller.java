@@ -164,6 +164,12 @@ final class GroundCaller {
         }
     }
 
+    /** See {@link Admission#invite}. */
+    boolean invite(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target == null || target.invite();
+    }
+
     void route(Probe probe) {
         GroundTarget target = target(probe.key);
         if (target != null) {

@@ -114,6 +114,11 @@ final class GroundTarget {
         flushSoon();
     }
 
+    /** See {@link Admission#invite}. */
+    boolean invite() {
+        return admission.invite();
+    }
+
     void add(Probe probe) {
         key = probe.key;
         probes.add(probe);

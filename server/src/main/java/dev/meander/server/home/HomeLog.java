@@ -55,6 +55,11 @@ final class HomeLog {
                         home.services.counters(), WRITES_HOME_BEHIND, "the item's home is behind with its log");
     }
 
+    /** See {@link Admission#invite}. */
+    boolean invite() {
+        return admission.invite();
+    }
+
     void add(Turn turn) {
         Write write = turn.write();
         Failure unfit = RestoreFence.whyNotLogged(write, home.services);
