@@ -1,7 +1,10 @@
 # Untried: no Kubernetes cluster has run this. It needs the image of Containerfile, and the credentials:
 #   meander credentials keys --host meander-gateway
 #   kubectl create secret generic meander-node --from-file=keys/node
-# It gives no zones: each server gets a machine of its own. For zones, run one StatefulSet in each, with --zone.
+# A cluster is founded only while this exists. Delete it once the cluster serves, so that empty volumes never found another:
+#   kubectl create configmap meander-init --from-literal=init=--init
+# It gives no zones: each server gets a machine of its own. For zones, run one StatefulSet in each, with --zone,
+# and put the first server of each in --join.
 apiVersion: v1
 kind: Service
 metadata: {name: meander}
@@ -40,11 +43,12 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: INIT, valueFrom: {configMapKeyRef: {name: meander-init, key: init, optional: true}}}
           command:
             - sh
             - -c
             - |
-              [ "$POD" = meander-0 ] && init=--init || init=
+              [ "$POD" = meander-0 ] && init=${INIT:-} || init=
               at=meander.$NAMESPACE.svc:7402
               exec meander server --dir /data/server --name "$POD" --listen 0.0.0.0:7402 --advertise "$POD.$at" \
                 --join "meander-0.$at,meander-1.$at,meander-2.$at" --metrics 0.0.0.0:7403 --credentials /keys $init
