@@ -30,6 +30,9 @@ final class DropRun {
     /** A watcher hears how far the drop is after this long, well before its call would time out. */
     private static final long REPORT_NANOS = 250_000_000;
 
+    /** A caller that still waits asks again after each report. */
+    private static final long FORSAKEN_NANOS = 8 * REPORT_NANOS;
+
     private static final long POLL_NANOS = 20_000_000;
     private static final long MAX_REST_NANOS = 100_000_000;
     private static final long FIRST_PAUSE_NANOS = 1_000_000;
@@ -54,6 +57,7 @@ final class DropRun {
     private boolean overtaken;
     private boolean done;
     private boolean ended;
+    private long watchedNanos;
     private long steps;
     private long deleted;
     private String obstacle = "";
@@ -74,6 +78,7 @@ final class DropRun {
     /** Starts the drop if need be, and replies when it is done or a moment has passed. */
     void watch(Consumer<Message.Builder> reply) {
         watchers.add(reply);
+        watchedNanos = services.loop().nanos();
         if (watchers.size() == 1) {
             services.loop().schedule(REPORT_NANOS, this::report);
         }
@@ -157,6 +162,8 @@ final class DropRun {
     /** The caller may fill the layer again once it hears of the end, so no earlier drop may have a cut left to make. */
     private void finish() {
         if (home.isCutting(first.getVersion())) {
+            // Only the report is left. Runs that nobody waits for must not take the room that the earlier one needs.
+            ended |= services.loop().nanos() - watchedNanos > FORSAKEN_NANOS;
             obstacle = "an earlier drop of the layer has yet to end";
             after(POLL_NANOS, this::finish);
         } else {
