@@ -9,6 +9,9 @@
 **Fix.** All links but those of servers draw on two totals (`LinkMemory`): one for frames on the heap, one for buffers in direct memory. When one is spent, the links that have held
 some of it for the longest are dropped. A sound link soon gives all of it back, so it is the last to go. Making links wait for room would have let a few stalled ones stop all others.
 
+The first attempt took unsent bytes from the channel's own count. It passed without TLS, and a real server still died of 55 links that did not read their replies of 7 MB: under TLS the last records
+keep the whole reply's buffer. So `Outbox` counts whole buffers until they are sent.
+
 **Cost.** A client whose link is dropped sends its calls again. A read that ends inside a frame takes a lock.
 
-**Test.** `OccupancyTest`, its last three cases.
+**Test.** `OccupancyTest`, all but its first two cases.

@@ -23,6 +23,11 @@ final class Outbox {
     private Runnable onChange = () -> {};
     private boolean awaitsDrain;
 
+    /** The capacity of all the buffers that the socket has been given, and of those that are known to be sent. */
+    private long handedBytes;
+
+    private long sentBytes;
+
     Outbox(PassLoop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
@@ -72,25 +77,32 @@ final class Outbox {
         this.onChange = onChange;
     }
 
-    /** What the socket has been given and has not taken. */
+    /**
+     * The memory of what the socket has been given and has not taken, or a little more. The channel's own count is too low:
+     * under TLS it falls with each record, while the last of them keeps its whole buffer.
+     */
     long unsentBytes() {
         ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
-        long bytes = waiting == null ? 0 : waiting.totalPendingWriteBytes();
-        if (bytes > 0 && !awaitsDrain) {
+        if (waiting == null || waiting.totalPendingWriteBytes() == 0) {
+            sentBytes = handedBytes;
+        } else if (!awaitsDrain) {
             awaitsDrain = true;
+            long before = handedBytes;
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
                     .addListener(sent -> loop.defer(() -> {
                         awaitsDrain = false;
+                        sentBytes = Math.max(sentBytes, before);
                         onChange.run();
                     }));
         }
-        return bytes;
+        return handedBytes - sentBytes;
     }
 
     private void handOver() {
         ByteBuf buffer = open;
         open = null;
         if (buffer != null) {
+            handedBytes += buffer.capacity();
             channel.write(buffer, channel.voidPromise());
         }
     }

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What callers can make a listener hold has a bound over all their connections. */
 @Timeout(60)
@@ -119,6 +121,24 @@ class OccupancyTest {
 
         assertThat(next(server.closed)).startsWith("unsent replies");
         assertThat(server.closed).isEmpty();
+    }
+
+    @Test
+    void underTlsAReplyThatIsPartlySentCountsWhole(@TempDir Path keys) throws Exception {
+        Credentials.create(keys);
+        try (Probe node = new Probe(Security.load(keys.resolve("node")));
+                Probe reader = new Probe(Security.load(keys.resolve("read")))) {
+            int secure = Probe.freePort();
+            node.run(() -> node.runtime.listen("127.0.0.1:" + secure, node, new Occupancy(10, 2, MIB, 30 * MIB)));
+            reader.open(secure);
+            reader.open(secure);
+            List<Link> links = List.of(next(node.opened), next(node.opened));
+
+            reader.run(() -> node.run(() -> links.forEach(link -> link.send(Samples.rows(1, 15 * MIB)))));
+
+            assertThat(next(node.closed)).startsWith("unsent replies");
+            assertThat(next(reader.received).getCall()).isOne();
+        }
     }
 
     private Socket connect() throws IOException {
