@@ -17,9 +17,11 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Drop;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
@@ -193,6 +195,30 @@ class DropScenarioTest {
                 .filteredOn(hit -> hit.item().layer().equals("bikes"))
                 .extracting(hit -> hit.item().id())
                 .containsExactly(spared.id());
+    }
+
+    /** The copy that is revived cannot show that the drop had not ended, and that the layer was not filled again. */
+    @Test
+    void aDropWhoseOwnHomeIsLostAndRecoveredIsWholeOrNothing() {
+        Stage stage = withDistantHome(1);
+        loseSteps(stage, _ -> true);
+        assertThat(call(stage, client -> client.dropLayer("bikes"))).isCompletedExceptionally();
+        for (int i = 0; i < 400; i++) {
+            stage.put(new Name("lockers", "l" + i % BIKES), stage.town.place());
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.cluster.holders(stage.cluster.rangeOf(LayerNames.homeKey("bikes"))).stream()
+                .limit(2)
+                .forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * World.SECONDS);
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isIn(0L, (long) BIKES));
     }
 
     /** Some bikes have their home on servers that have no part in running the layer's drops. */
