@@ -16,11 +16,24 @@ a second after they stopped.
 
 ## Fix
 
-While nothing finishes, a late queue takes writes on loan, and after 750 ms it counts as stalled again. Going straight to stalled after 250 ms, as the
-finder proposed, would never refuse anything on a disk whose writes finish in lumps that far apart.
+A late queue that has kept within its target of 500 ms, and has not refused lately, takes every write. If nothing then finishes for 750 ms, it counts
+as stalled again. Going to stalled after 250 ms, as the finder proposed, would never refuse anything on a disk whose writes finish in lumps that far apart.
 
-The first attempt lent to any queue that was not yet counted as overloaded. `GoodputScenarioTest` then failed, with a p99 of 2.3 s at three times
-capacity. So only a queue that has not refused lately lends.
+Each attempt was judged by `GoodputScenarioTest`'s write p99 at three times capacity, on up to 12 seeds. It must stay under 2 s.
+
+| Rule | Seeds over 2 s |
+|---|---|
+| The last release | 0 of 8 |
+| Main before this fix | 1 of 8, the test's own: 6.9 s |
+| Lend credit while nothing finishes, unless overloaded | The test failed; not run on others |
+| Lend only if the queue has not refused lately | 3 of 8 |
+| And only if it was within its target | 3 of 12 |
+| That, and take back a short stall's credit once a write has waited 1 s | 3 of 12 |
+| That rule's place taken by: no credit for a stall under 1 s | 0 of 11, but a burst of 500 writes was refused |
+| No credit for such a stall, and none needed within the target (kept) | 1 of 12: 3.4 s |
+
+A trace showed why. An overload begins with a lump of 0.6 to 0.9 s in which nothing finishes. That passed for a failure's stall, and the queue was let
+double. A write then waited 3 s for its home and 3 s for its ground. The remaining seed is among the README's known issues.
 
 ## Cost
 

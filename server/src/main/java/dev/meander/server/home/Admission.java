@@ -14,7 +14,7 @@ package dev.meander.server.home;
  *       than one if it was quicker than {@link #TARGET_NANOS}, and less if slower. So a queue that is offered too much
  *       settles at that wait, and never runs dry. Time spent stalled does not count against a write. It is prompt again once it is neither late nor refusing.
  *       While its server is catching up after a failure it takes every write, unless it was overloaded before that.
- *       Unless it has refused lately, it takes writes on loan while none finishes, and is stalled again if that lasts.
+ *       So it does while it keeps within the target without refusals, and if writes then stop finishing, it is stalled again.
  *   <li><b>Stuck</b>: it holds a write that has waited longer than a failure explains. It takes none.
  * </ul>
  */
@@ -22,6 +22,7 @@ final class Admission {
     static final long LATE_NANOS = 250_000_000;
 
     private static final long TARGET_NANOS = 2 * LATE_NANOS;
+    private static final long LONG_NANOS = 2 * TARGET_NANOS;
     /** A queue this short is slow for some other reason than its length. */
     private static final int SHORT = 32;
 
@@ -90,16 +91,18 @@ final class Admission {
             state = State.STALLED;
         } else if (state == State.STUCK) {
             state = State.DRAINING;
-        } else if (stillNanos > STANDSTILL_NANOS && refusingTicks == 0) {
+        } else if (stillNanos > STANDSTILL_NANOS && keptUp()) {
             state = State.STALLED;
         }
         refusedNanos = refused ? finishedNanos : refusedNanos;
         refusingTicks = finishedNanos - refusedNanos > stallNanos ? 0 : refusingTicks + (refused ? 1 : 0);
         refused = false;
-        // A queue that begins to drain may double, since the backlog of a failure elsewhere comes as a burst. One that
-        // has been refusing lately has met the same overload again.
+        // A queue that begins to drain after a failure may double, since the backlog elsewhere comes as a burst. A
+        // short
+        // stall is how an overload begins, and a queue that has been refusing lately has met the same overload again.
         if (state == State.STALLED) {
-            grace = finishedNanos - refusedNanos > stallNanos ? length : 0;
+            boolean failure = catchingUp || waitedNanos > LONG_NANOS;
+            grace = failure && finishedNanos - refusedNanos > stallNanos ? length : 0;
             credit = grace;
         }
         credit = Math.max(Math.min(credit, Math.max(grace, length)), SHORT - length);
@@ -118,6 +121,11 @@ final class Admission {
                     * TARGET_NANOS
                     / Math.max(LATE_NANOS, nowNanos - Math.max(beganNanos, drainingSinceNanos));
         }
+    }
+
+    /** Whether its writes were quick enough to need no refusals, up to when they last moved. */
+    private boolean keptUp() {
+        return refusingTicks == 0 && lastWaitedNanos - stillNanos <= TARGET_NANOS;
     }
 
     private boolean isOverloaded() {
@@ -147,9 +155,9 @@ final class Admission {
         if (state != State.DRAINING || (catchingUp && !isOverloaded())) {
             return state != State.STUCK;
         }
-        boolean paid = credit >= 1 || (stillNanos > 0 && refusingTicks == 0);
+        boolean paid = credit >= 1;
         credit -= paid ? 1 : 0;
-        refused |= !paid;
-        return paid;
+        refused |= !paid && !keptUp();
+        return paid || keptUp();
     }
 }
