@@ -30,10 +30,11 @@ Each attempt was judged by `GoodputScenarioTest`'s write p99 at three times capa
 | And only if it was within its target | 3 of 12 |
 | That, and take back a short stall's credit once a write has waited 1 s | 3 of 12 |
 | That rule's place taken by: no credit for a stall under 1 s | 0 of 11, but a burst of 500 writes was refused |
-| No credit for such a stall, and none needed within the target (kept) | 1 of 12: 3.4 s |
+| No credit for such a stall, and none needed within the target | 1 of 12, but mass expiry cost clients their writes |
+| The same, but such a stall lets the queue grow by an eighth (kept) | 2 of 12: 3.6 and 5.6 s, both on six servers |
 
 A trace showed why. An overload begins with a lump of 0.6 to 0.9 s in which nothing finishes. That passed for a failure's stall, and the queue was let
-double. A write then waited 3 s for its home and 3 s for its ground. The remaining seed is among the README's known issues.
+double. A write then waited 3 s for its home and 3 s for its ground. The remaining seeds are among the README's known issues.
 
 ## Cost
 

@@ -99,10 +99,11 @@ final class Admission {
         refused = false;
         // A queue that begins to drain after a failure may double, since the backlog elsewhere comes as a burst. A
         // short
-        // stall is how an overload begins, and a queue that has been refusing lately has met the same overload again.
+        // stall is a burst or the onset of an overload, and allows an eighth. A queue that has been refusing lately has
+        // met the same overload again.
         if (state == State.STALLED) {
-            boolean failure = catchingUp || waitedNanos > LONG_NANOS;
-            grace = failure && finishedNanos - refusedNanos > stallNanos ? length : 0;
+            int growth = catchingUp || waitedNanos > LONG_NANOS ? length : length / 8;
+            grace = finishedNanos - refusedNanos > stallNanos ? growth : 0;
             credit = grace;
         }
         credit = Math.max(Math.min(credit, Math.max(grace, length)), SHORT - length);
