@@ -63,6 +63,19 @@ class ClusterLifeTest {
     }
 
     @Test
+    void aClusterStartsWithoutTheServerThatHasLeftByADrain() {
+        LocalCluster cluster = LocalCluster.create(dir, 4, Map.of("repair.after-ms", "5000"));
+        cluster.start();
+        on("drain", "n4").ok();
+        cluster.stopNode("n4");
+        on("status", "--wait", 120).ok();
+
+        cluster.start();
+        assertThat(cluster.process("n4")).isEmpty();
+        assertThat(cluster.log("n4")).content().contains("was drained");
+    }
+
+    @Test
     void aRollingRestartWaitsForTheServerThatHasJustStopped() {
         LocalCluster cluster = LocalCluster.create(dir, 3, Map.of());
         cluster.start();

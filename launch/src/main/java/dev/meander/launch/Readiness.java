@@ -27,7 +27,9 @@ final class Readiness {
                 ClientOptions.of(ClusterFile.read(dir).addresses()).withTimeout(Duration.ofSeconds(2)))) {
             boolean serving = Starting.poll(patience, () -> {
                 started.forEach(Starting::requireAlive);
-                wrong.set(whyNotServing(client, names));
+                List<String> staying = new ArrayList<>(names);
+                started.stream().filter(Starting::hasLeft).forEach(process -> staying.remove(process.name()));
+                wrong.set(whyNotServing(client, staying));
                 return "".equals(wrong.get());
             });
             if (!serving) {

@@ -3,6 +3,7 @@ package dev.meander.launch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.server.cluster.Refusals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,9 +22,14 @@ record Starting(String name, Process process, Path log, long logStart) {
     /** What a server or gateway logs once it has bound all its ports. */
     static final String LISTENING = " listens on ";
 
-    /** Throws with the process's last words if it has ended. */
+    /** Whether it has ended because its cluster no longer has this server. */
+    boolean hasLeft() {
+        return !process.isAlive() && logged().contains(Refusals.DRAINED);
+    }
+
+    /** Throws with the process's last words if it has ended, unless it has left. */
     void requireAlive() {
-        if (!process.isAlive()) {
+        if (!process.isAlive() && !hasLeft()) {
             List<String> lines = logged().lines().toList();
             throw new LaunchException(name + " ended with status " + process.exitValue() + ". From " + log + ":\n  "
                     + String.join("\n  ", lines.subList(Math.max(0, lines.size() - 12), lines.size())));
@@ -33,7 +39,7 @@ record Starting(String name, Process process, Path log, long logStart) {
     void awaitListening(Duration patience) {
         boolean listening = poll(patience, () -> {
             requireAlive();
-            return logged().contains(LISTENING);
+            return logged().contains(LISTENING) || hasLeft();
         });
         if (!listening) {
             throw new LaunchException(name + " is not listening after " + patience.toSeconds() + " s; see " + log);

@@ -42,6 +42,9 @@ abstract class Servers {
     /** Host names that stand for several addresses. */
     private final Map<String, List<String>> names = new HashMap<>();
 
+    /** For the servers started from now on. */
+    Map<String, String> settings = Map.of();
+
     /** A server process and its folder. It is restarted when it gives its disk up, as the launcher does. */
     final class Started implements Node.Owner {
         final SimDisk.Drive drive = new SimDisk.Drive();
@@ -59,7 +62,7 @@ abstract class Servers {
             List<String> join = seeds.stream()
                     .map(seed -> names.containsKey(seed) ? seed : computer(seed).address())
                     .toList();
-            config = new NodeConfig(name, zone, address, address, join, found, new Settings(Map.of()));
+            config = new NodeConfig(name, zone, address, address, join, found, new Settings(settings));
             return run(computer(computer));
         }
 

@@ -225,7 +225,9 @@ final class Membership {
         if (listed == null) {
             return;
         }
-        if (listed.getState() == Server.State.GONE) {
+        if (listed.getState() == Server.State.GONE && listed.getDrained()) {
+            refuse(Refusals.DRAINED + ", and takes no data again. To add it anew, start it with a new folder");
+        } else if (listed.getState() == Server.State.GONE) {
             stopped = true;
             host.rebuild(
                     host.diskState().getVerdict() == DiskState.Verdict.OUTDATED

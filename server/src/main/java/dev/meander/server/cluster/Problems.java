@@ -24,6 +24,9 @@ final class Problems {
     private static final String BROKEN_LINKS = "Broken links, which writes go around";
 
     private final Policy policy;
+    /** What a range can have on the servers that there are, which may be more than it needs in order to serve. */
+    private final long fullReplicas;
+
     private final Detours detours;
     private final Map<Long, DiskState> disks;
     private final Map<Long, ServerState> servers = new HashMap<>();
@@ -35,6 +38,7 @@ final class Problems {
     private final List<Long> sealed = new ArrayList<>();
     private final List<Long> leaderless = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
+    private final List<Long> growing = new ArrayList<>();
     private final List<Long> noSpare = new ArrayList<>();
     private final List<Long> sharingZone = new ArrayList<>();
     private final List<Problem> problems = new ArrayList<>();
@@ -45,6 +49,10 @@ final class Problems {
         this.detours = detours;
         this.policy = policy;
         states.forEach(state -> servers.put(state.server().getId(), state));
+        fullReplicas = states.stream()
+                .filter(state -> state.server().getState() == Server.State.ACTIVE)
+                .limit(Policy.COPIES)
+                .count();
     }
 
     /** Of the ranges that were inspected. */
@@ -130,6 +138,8 @@ final class Problems {
             damaged.add(range.getId());
         } else if (!absent.isEmpty()) {
             noSpare.add(range.getId());
+        } else if (voters < fullReplicas) {
+            growing.add(range.getId());
         } else if (shares) {
             sharingZone.add(range.getId());
         }
@@ -207,6 +217,10 @@ final class Problems {
                 noSpare,
                 "Ranges that one more failure would stop",
                 "Bring the missing servers back, or have a spare one running for repair to use.");
+        add(
+                growing,
+                "Ranges that do not have " + fullReplicas + " replicas yet",
+                "Wait until they have been copied. Until then the loss of one disk may lose them.");
         long zones = servers.values().stream()
                 .filter(server -> server.server().getState() == Server.State.ACTIVE)
                 .map(server -> server.server().getZone())

@@ -24,6 +24,9 @@ final class Roster {
     /** Leaves room below for the revisions that a server gives itself when it moves. */
     private static final long REVISION_STEP = 1 << 16;
 
+    /** The cluster version from which {@link Server#getDrained} is logged. */
+    private static final int REMEMBERS_DRAINS = 2;
+
     private record Proposal(Server server, long nanos) {}
 
     /** A server's last report to this leader. Before the first, the setup is empty. */
@@ -341,7 +344,8 @@ final class Roster {
         Server holder = named(server.getName());
         if (holder == null) {
             claims.put(server.getName(), new Proposal(server, now));
-            propose(server.toBuilder().setState(Server.State.ACTIVE));
+            propose(server.toBuilder()
+                    .setState(wasDraining(server.getName()) ? Server.State.DRAINING : Server.State.ACTIVE));
             return true;
         }
         Member old = members.get(holder.getId());
@@ -354,6 +358,15 @@ final class Roster {
         }
         propose(holder.toBuilder().setState(Server.State.REPLACED));
         return true;
+    }
+
+    /** Whoever drained the name may be about to switch the machine off, whichever disk it has now. */
+    private boolean wasDraining(String name) {
+        return inOrder.stream()
+                .map(member -> member.server)
+                .anyMatch(old -> old.getState() == Server.State.REPLACED
+                        && old.getDrained()
+                        && old.getName().equals(name));
     }
 
     private boolean isPending(Proposal claim) {
@@ -375,6 +388,11 @@ final class Roster {
             }
             revision = Math.max(revision, last.server.getRevision());
         }
+        Server listed = get(server.getId());
+        server.setDrained(host.version().current() >= REMEMBERS_DRAINS
+                && !holdsItsName(server.build())
+                && listed != null
+                && (listed.getState() == Server.State.DRAINING || listed.getDrained()));
         Server next = server.setRevision((revision / REVISION_STEP + 1) * REVISION_STEP)
                 .build();
         proposals.put(next.getId(), new Proposal(next, now));

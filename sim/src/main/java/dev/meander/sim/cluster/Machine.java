@@ -11,6 +11,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.cluster.Host;
+import dev.meander.server.cluster.Refusals;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Settings;
 import dev.meander.server.recovery.SetAside;
@@ -233,6 +234,11 @@ public final class Machine {
 
         @Override
         public void refuse(String reason) {
+            if (reason.startsWith(Refusals.DRAINED)) {
+                // The operator adds it anew, with an empty folder.
+                rebuild(reason);
+                return;
+            }
             onRefusal.accept(Machine.this, reason);
             if (loop.alive()) {
                 stop(false);

@@ -1,0 +1,60 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Once a drain has said that a server can be switched off, nothing but a cancel gives it data. */
+class DrainScenarioTest extends Servers {
+    private final List<Started> ours = cluster("a", 4);
+    private final Started asked = ours.getFirst();
+    private final Started drained = ours.getLast();
+
+    @Test
+    void aDrainedServerThatWasOnlyPausedDoesNotJoinAgain() {
+        drain();
+        drained.loop.pause();
+        awaitSettled(asked, 3);
+        drained.loop.resume();
+        assertStaysOut();
+    }
+
+    @Test
+    void norDoesOneThatWasDrainedWhileItWasDown() {
+        drained.stop();
+        drain();
+        awaitSettled(asked, 3);
+        drained.run(computer("a3"));
+        assertStaysOut();
+    }
+
+    @Test
+    void anEmptyDiskThatTakesTheNameIsDrainedToo() {
+        drain();
+        drained.stop();
+        drained.drive.image = new DiskImage();
+        drained.run(computer("a3"));
+        world.runFor(60 * SECONDS);
+        assertThat(status(asked).getNodes(3).getState()).isEqualTo("drained");
+    }
+
+    private void drain() {
+        ControlRequest.Builder request =
+                ControlRequest.newBuilder().setDrain(DrainRequest.newBuilder().setName("n3"));
+        for (int second = 0; !ask(asked, request).getControlReply().getDrain().getDone(); second++) {
+            assertThat(second).isLessThan(90);
+            world.runFor(SECONDS);
+        }
+    }
+
+    private void assertStaysOut() {
+        world.runFor(30 * SECONDS);
+        assertThat(drained.refusal).contains("was drained");
+        assertThat(status(asked).getNodesCount()).isEqualTo(3);
+    }
+}
