@@ -12,6 +12,9 @@ A claim is a request with no steps, so it works at cluster version 1. Holding al
 
 Two twins: a fence from before a server's restart was obeyed, and a run that woke between its fence and its founding took the finished ranges for lost and founded them again. Both now stop.
 
-**Cost.** One empty entry in each range's log for each run. At cluster version 1, steps with no ticket are still taken, since the `recover` of 0.3.0 sends none.
+Runs that are suspended at random, under load, then showed a third in 14 of 120 seeds: one that woke took some homes out of service again, and stopped. Every run now fences, and a server lets only its last
+fencer hold a range. Remembering the overtaken runs was not enough, since a restart forgets them.
 
-**Test.** `RecoveryFaultsScenarioTest`: `aRunThatWasOvertakenBringsNoDroppedItemBack`, `aRunThatWasOvertakenBeforeItFoundedAnythingLeavesTheNewRangesAlone`.
+**Cost.** One empty entry in each range's log for each run. At cluster version 1, steps with no ticket and holds with no fence are still taken, since the `recover` of 0.3.0 sends neither.
+
+**Test.** `RecoveryFaultsScenarioTest`: `aRunThatWasOvertakenBringsNoDroppedItemBack`, `aRunThatWasOvertakenBeforeItFoundedAnythingLeavesTheNewRangesAlone`; `RecoveryUnderLoadTest.norIfSurvivorsFailForLongAndRunsAreOvertaken`.

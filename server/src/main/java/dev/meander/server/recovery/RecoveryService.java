@@ -103,6 +103,14 @@ public final class RecoveryService {
                                 pong -> answer(RecoveryReply.newBuilder().setReached(pong.getCluster()), reply));
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
+            case HOLD -> {
+                // A coordinator that has only cluster version 1 fences nobody unless a range is lost.
+                if (request.getHold() && services.version().current() > 1) {
+                    ifObeyed(request, reply, () -> leaders.handle(request, reply));
+                } else {
+                    leaders.handle(request, reply);
+                }
+            }
             default -> leaders.handle(request, reply);
         }
     }

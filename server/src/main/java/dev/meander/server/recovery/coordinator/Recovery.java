@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +159,7 @@ public final class Recovery {
             return audit(state)
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> report.findings().needsRecovery()
-                            ? setAsideReturned(state.census).thenCompose(_ -> mend(state))
+                            ? takeOver(state.census).thenCompose(_ -> mend(state))
                             : completedFuture(null))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
         }
@@ -235,11 +236,25 @@ public final class Recovery {
         }
     }
 
-    /** So that their folders are searched for missing items, also when no range is lost. */
-    private CompletableFuture<Void> setAsideReturned(Census census) {
-        return census.returned().isEmpty()
-                ? completedFuture(null)
-                : dismissReturned(census).thenCompose(_ -> awaitReturn(session.loop.nanos()));
+    /**
+     * A fence that seals nothing. It lets this run hold ranges, and keeps an earlier one that is only suspended from
+     * holding them again. Folders that are set aside now can be searched for missing items.
+     */
+    private CompletableFuture<Void> takeOver(Census first) {
+        return surveys.take(new SpanSet()).thenCompose(census -> {
+            requireNotOvertaken(first, census);
+            return session.each(census.joined(), node -> {
+                        RecoveryRequest.Builder request = RecoveryRequest.newBuilder();
+                        request.getFenceBuilder()
+                                .setPreviousRun(requireNonNull(census.answers().get(node))
+                                        .getRun());
+                        // If it fails, that server refuses the hold.
+                        return session.ask(node, request).handle((_, _) -> true);
+                    })
+                    .thenCompose(_ -> dismissReturned(census))
+                    .thenCompose(_ ->
+                            census.returned().isEmpty() ? completedFuture(null) : awaitReturn(session.loop.nanos()));
+        });
     }
 
     /** Has the servers that are back on disks given up before set them aside, since only then can they be used. */
@@ -345,8 +360,11 @@ public final class Recovery {
         Reconciler reconciler = reconciler(state);
         progress.accept("Holding writes");
         report.audited(0);
-        return hold(ground, true)
-                .thenCompose(_ -> hold(List.of(Span.HOMES), true))
+        Supplier<CompletableFuture<Void>> holdAll =
+                () -> hold(ground, true).thenCompose(_ -> hold(List.of(Span.HOMES), true));
+        return holdAll.get()
+                // A leader that has joined or restarted since the fence has yet to get it.
+                .exceptionallyCompose(_ -> takeOver(state.census).thenCompose(_ -> holdAll.get()))
                 .thenCompose(_ -> reconciler.mend(report::mended))
                 .thenCompose(_ -> {
                     // Only now, since a verdict rests on the mark that its home had when it was lost.
