@@ -7,6 +7,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Outcome;
+import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,5 +46,30 @@ class LongLeaseScenarioTest {
         assertThat(outcomes).hasSize(250).extracting(Outcome::error).containsOnlyNulls();
         victim.start();
         stage.finish();
+    }
+
+    /** A retry waits behind its own first attempt, and must still find its receipt. */
+    @Test
+    void aLeaseThatOutlastsTheRetentionLeavesNoWriteInDoubt() {
+        Stage stage = new Stage(1, 3, Map.of("lease.ms", "60000", "notes.retention-ms", "10000"));
+        SimClient writer = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(150)));
+        assertThat(writer.writeNow(Edit.put(bike(0), PLACE)).error()).isNull();
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.running().getFirst().stop(true);
+        stage.world.runFor(4 * SECONDS);
+        List<Outcome> outcomes = new ArrayList<>();
+        writer.write(List.of(Edit.put(bike(1), PLACE)), outcomes::addAll);
+        stage.world.runFor(SECONDS);
+        assertThat(outcomes).isEmpty();
+        stage.cluster.network.resetLinks(1);
+
+        // These need no ground, and move the home's versions on.
+        for (int i = 2; i < 300; i++) {
+            writer.write(List.of(new Edit(bike(i), null, 0, Condition.NONE)), outcomes::addAll);
+            stage.world.runFor(250 * MILLIS);
+        }
+        stage.world.runFor(20 * SECONDS);
+
+        assertThat(outcomes).hasSize(299).extracting(Outcome::error).containsOnlyNulls();
     }
 }

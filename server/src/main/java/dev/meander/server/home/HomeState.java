@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
 public final class HomeState implements RangeState {
-    /** A change whose ground stays down must not keep every later receipt of its home for good. */
+    /** A change whose ground stays down must not keep every later receipt of its home for good, only for a stall and this. */
     private static final long MAX_HELD_BACK_MICROS = 30_000_000;
 
     private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
@@ -661,10 +661,16 @@ public final class HomeState implements RangeState {
                 .toList();
     }
 
-    /** A client still waits for a pending change, so the time of its receipt must not start to run. */
     @Override
     public long unforgottenMark() {
-        long mark = Math.clamp(pending.lowestVersion() - 1, highestVersion - MAX_HELD_BACK_MICROS, highestVersion);
+        return unforgottenMark(0);
+    }
+
+    /** A client still waits for a pending change, so the time of its receipt must not start to run. */
+    @Override
+    public long unforgottenMark(long stallNanos) {
+        long heldBack = MAX_HELD_BACK_MICROS + stallNanos / 1000;
+        long mark = Math.clamp(pending.lowestVersion() - 1, highestVersion - heldBack, highestVersion);
         return mark > forgotten ? mark : 0;
     }
 }

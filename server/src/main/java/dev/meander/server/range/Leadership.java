@@ -317,7 +317,11 @@ public final class Leadership {
         earlierCommit = tickedCommit;
         tickedCommit = raft.commit();
         freeze.tick();
-        retention.tick(replica.state(), nowNanos, grantor.complete());
+        retention.tick(
+                replica.state(),
+                nowNanos,
+                grantor.complete(),
+                services.map().failover().stallNanos());
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);

@@ -175,6 +175,11 @@ public interface RangeState {
     /** The mark up to which everything present could in time be forgotten, or 0 if all has been. */
     long unforgottenMark();
 
+    /** The same, less what must be kept for writes that one failure may hold up for this long. */
+    default long unforgottenMark(long stallNanos) {
+        return unforgottenMark();
+    }
+
     /** How far this replica has applied the log, and how far it now knows the log to be complete. */
     default void progressed(long applied, long complete, long nowNanos) {}
 

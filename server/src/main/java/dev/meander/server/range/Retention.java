@@ -28,7 +28,7 @@ final class Retention {
     }
 
     @SuppressWarnings("ReferenceEquality") // the very same state
-    void tick(RangeState current, long nowNanos, long complete) {
+    void tick(RangeState current, long nowNanos, long complete, long stallNanos) {
         if (state != current) {
             // A merge has brought in notes whose numbers were counted elsewhere.
             state = current;
@@ -41,9 +41,9 @@ final class Retention {
             markIndex = 0;
         }
         if (markIndex == 0
-                && state.unforgottenMark() > mark
+                && state.unforgottenMark(stallNanos) > mark
                 && nowNanos - sampledNanos >= replica.retentionNanos() / SAMPLES_PER_RETENTION) {
-            mark = state.unforgottenMark();
+            mark = state.unforgottenMark(stallNanos);
             markIndex = replica.applied();
             sampledNanos = nowNanos;
         }
