@@ -15,8 +15,8 @@ The founder took "in no cluster" from its seeds for proof that there is none. Th
 
 ## Fix
 
-The founder now listens while it decides, for 5 s (`Newcomer`). Every empty server notes who calls it from within a cluster, and tells whoever asks. That alone was not enough: after repair
-no range calls a dead seed, so the leader of the control range greets its seeds every second. An empty server joins a cluster that calls only if that has a server of its name,
+The founder now listens while it decides, for 5 s (`Newcomer`). Every empty server notes who calls it from within a cluster, and tells whoever asks. That alone was not enough: nothing
+calls a seed that has left the roster, so the leader of the control range greets its seeds every second. An empty server joins a cluster that calls only if that has a server of its name,
 since the address may have been reused. Otherwise it waits and says why.
 
 A folder that has not moved is no longer outvoted by its seeds while its own cluster answers, and no refusal advises an empty folder. The Kubernetes manifest gives `--init` only while a

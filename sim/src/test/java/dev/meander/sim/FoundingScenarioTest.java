@@ -3,6 +3,8 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import java.util.ArrayList;
@@ -23,7 +25,6 @@ class FoundingScenarioTest extends Servers {
         return ours;
     }
 
-    /** After a long outage no range has a replica on them, so none calls them. */
     @ParameterizedTest
     @ValueSource(ints = {1, 300})
     void seedsThatAllComeBackEmptyJoinTheClusterThatCallsThem(int secondsAway) {
@@ -47,6 +48,21 @@ class FoundingScenarioTest extends Servers {
         Started empty = new Started().init().start("n0", "z0", "a0", List.of(), false);
         await(() -> empty.cluster() != 0);
         assertThat(empty.cluster()).isEqualTo(ours.getLast().cluster());
+    }
+
+    @Test
+    void aSeedThatHasLeftTheClusterIsStillCalled() {
+        List<Started> ours = cluster("a", 4);
+        ControlRequest.Builder drain =
+                ControlRequest.newBuilder().setDrain(DrainRequest.newBuilder().setName("n0"));
+        ask(ours.getLast(), drain);
+        awaitStatus(ours.getLast(), status -> status.getNodes(0).getState().equals("drained"));
+        ours.getFirst().stop();
+        awaitSettled(ours.getLast(), 3);
+        world.runFor(60 * SECONDS);
+        Started empty = new Started().init().start("n0", "z0", "a0", List.of(), false);
+        world.runFor(30 * SECONDS);
+        assertThat(empty.cluster()).isZero();
     }
 
     @Test
