@@ -74,11 +74,7 @@ why a home with a bad block is not used at all.
 - The comparison sends every name to the coordinator, and reads all the ground once a pass. Digests by bucket would spare most of that
   when little differs. It has been run with a million items only.
 
-## Open: three seeds of 6,000
+## Three seeds of 6,000
 
-On 05081cc, none of them a wrong answer.
-
-- **3005826: the last copy is not used.** A second disaster destroys every current replica of some ground, and puts one server back to a disk that the first recovery had given up. `Census` leaves out a disk that
-  is written off until its server has set the folder aside, and that server learnt of it only from the fence, after the plan was made. So the ground was founded empty and 34 items were reported gone, though an
-  old copy was there. The folder is kept. The likely cure is to tell such servers first, and plan when they are back.
-- **3003496 and 3005536: `recover` stops** because a server restarted under it. In the first, the server stopped itself 0.15 s after the fence. Why is not known.
+On 05081cc, none of them a wrong answer. In 3005826 [the last copy was not used](bugs/recover-ignores-a-given-up-disk.md). In 3003496 and 3005536 `recover` stopped, since it had
+[let a server join whose build was too old](bugs/recover-enlists-too-old-a-build.md).

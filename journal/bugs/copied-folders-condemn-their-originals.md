@@ -26,4 +26,4 @@ What cannot be told apart: copies that start while their originals are down, and
 
 **Cost.** A server that has moved waits up to 1.5 s if its old address is silent. One that was off while the others moved finds them only through its `--join` list, or by being on theirs.
 
-**Test.** `CopiedFolderScenarioTest`.
+**Test.** `CopiedFolderScenarioTest`. Its `copiesThatAreToldToJoinALiveServerHideNoWrite` is the case that stays open.

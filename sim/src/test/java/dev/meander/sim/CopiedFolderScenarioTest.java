@@ -5,12 +5,15 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,7 @@ class CopiedFolderScenarioTest {
 
     @Test
     void aCopyThatStartsBesideItsOriginalStops() {
-        List<Machine> drill = copies();
+        List<Machine> drill = copies(OWN_SEEDS);
         stage.populate(20);
         drill.forEach(Machine::start);
         world.runFor(5 * SECONDS);
@@ -44,7 +47,7 @@ class CopiedFolderScenarioTest {
 
     @Test
     void aRecoveryThatFindsTwoServersOnOneDiskChangesNothing() {
-        List<Machine> drill = copies();
+        List<Machine> drill = copies(OWN_SEEDS);
         stage.populate(20);
         Runnable heal = cluster.network.separate(computers(drill), cluster.computers());
         drill.forEach(Machine::start);
@@ -64,7 +67,7 @@ class CopiedFolderScenarioTest {
     void aSecondClusterThatRunsOnCopiesProvesNoOriginalOld() {
         Machine fourth = cluster.machines.getLast();
         cluster.machines.forEach(machine -> machine.stop(false));
-        List<Machine> staging = copies();
+        List<Machine> staging = copies(OWN_SEEDS);
         staging.forEach(Machine::start);
         world.runFor(60 * SECONDS);
         assertThat(staging).allMatch(copy -> copy.host().confirmed());
@@ -85,6 +88,27 @@ class CopiedFolderScenarioTest {
         stage.finish();
     }
 
+    /** To the fourth server, which was off since before the copies were made, they are the originals after a move. */
+    @Test
+    void copiesThatAreToldToJoinALiveServerHideNoWrite() {
+        cluster.machines.forEach(machine -> machine.stop(false));
+        List<Machine> copies = copies(List.of("s1:7000", "s2:7000", "s3:7000", "n4:7000"));
+        three.forEach(Machine::start);
+        world.runFor(10 * SECONDS);
+        stage.populate(20);
+        three.forEach(machine -> machine.stop(false));
+        cluster.machines.getLast().start();
+        copies.forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        SimClient.Result result = stage.client.readNow(Question.search(stage.town.whole()));
+        KnownIssue.shows("the saved items", () -> {
+            if (result.error() == null) {
+                assertThat(result.hits()).as("the saved items").hasSize(20);
+            }
+        });
+    }
+
     @Test
     void theOldFolderOfAServerThatHasMovedStops() {
         Machine old = cluster.machines.getLast();
@@ -102,9 +126,9 @@ class CopiedFolderScenarioTest {
         stage.finish();
     }
 
-    private List<Machine> copies() {
+    private List<Machine> copies(List<String> seeds) {
         List<Machine> copies = IntStream.range(0, 3)
-                .mapToObj(index -> cluster.copy(three.get(index), "s" + (index + 1), OWN_SEEDS))
+                .mapToObj(index -> cluster.copy(three.get(index), "s" + (index + 1), seeds))
                 .toList();
         copies.forEach(this::stopWhenRefused);
         copies.forEach(Machine::expectRebuild);

@@ -1,0 +1,103 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.ClientOptions;
+import dev.meander.server.config.Setting;
+import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change;
+import dev.meander.sim.check.History;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a recovery still loses or brings back without a word. In each case n3 has stopped before the last write. */
+class RecoveryLimitsScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+
+    private final Stage stage = new Stage(1, 3, Map.of());
+    private final SimCluster cluster = stage.cluster;
+    private final Operator operator = new Operator(cluster);
+    private final Machine n1 = cluster.machines.get(0);
+    private final Machine n2 = cluster.machines.get(1);
+    private final Machine n3 = cluster.machines.get(2);
+    private final SimClient client = new SimClient(
+            stage.world,
+            cluster.network,
+            cluster.network.add("owner", 0),
+            ClientOptions.of("n1:7000,n2:7000,n3:7000"),
+            new History(),
+            cluster.settings.nanos(Setting.RETENTION_MS));
+
+    RecoveryLimitsScenarioTest() {
+        write(Edit.put(bike(0), PARIS));
+        n3.stop(true);
+    }
+
+    @Test
+    void everyLostItemIsNamed() {
+        write(Edit.put(bike(1), PARIS));
+        Findings findings = recoverFromTheOldCopy();
+        assertThat(served()).containsExactly("b0");
+        KnownIssue.shows(
+                "the lost items",
+                () -> assertThat(findings.gone().first()).as("the lost items").containsExactly(bike(1).stored()));
+    }
+
+    @Test
+    void aDeletedItemStaysDeleted() {
+        write(new Edit(bike(0), null, 0, Change.Condition.NONE));
+        recoverFromTheOldCopy();
+        List<String> served = served();
+        KnownIssue.shows(
+                "after the delete",
+                () -> assertThat(served).as("after the delete").isEmpty());
+    }
+
+    @Test
+    void aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed() {
+        write(Edit.put(bike(1), PARIS));
+        n3.drive.setAside();
+        n1.stop(true);
+        n1.wipe();
+        n1.start();
+        n3.start();
+        assertThat(operator.look().lost().getFirst().copies().getFirst().server())
+                .isEqualTo("n2");
+        n2.stop(false);
+        operator.recover();
+        List<String> served = served();
+        KnownIssue.shows(
+                "the best copy's items",
+                () -> assertThat(served).as("the best copy's items").contains("b1"));
+    }
+
+    private Findings recoverFromTheOldCopy() {
+        List.of(n1, n2).forEach(machine -> machine.stop(true));
+        List.of(n1, n2).forEach(Machine::wipe);
+        cluster.machines.forEach(Machine::start);
+        return operator.recover();
+    }
+
+    private void write(Edit edit) {
+        assertThat(client.writeNow(edit).error()).isNull();
+        stage.world.runFor(2 * SECONDS);
+    }
+
+    private List<String> served() {
+        SimClient.Result result = client.readNow(Question.search(new Area.Circle(PARIS, 1000)));
+        assertThat(result.error()).isNull();
+        return result.hits().stream().map(hit -> hit.item().id()).toList();
+    }
+}
