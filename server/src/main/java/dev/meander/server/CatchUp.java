@@ -2,6 +2,7 @@ package dev.meander.server;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -33,10 +34,24 @@ final class CatchUp {
     boolean isDone() {
         if (!done && services.calls().cluster() != 0 && replicas.confirmed()) {
             replicas.all().stream().filter(this::isLevel).forEach(replica -> level.add(replica.id()));
-            done = replicas.all().stream().allMatch(replica -> level.contains(replica.id()))
-                    && services.map().routes(Span.ALL).stream().noneMatch(this::isMissing);
+            done = replicas.all().stream().allMatch(replica -> level.contains(replica.id())) && lacksNoRange();
         }
         return done;
+    }
+
+    /** An empty disk starts with an empty map, which says nothing of what it is to hold. */
+    private boolean lacksNoRange() {
+        return services.map().isWhole()
+                && services.map().routes(Span.ALL).stream()
+                        .noneMatch(route -> isMissing(route) || countsOnOldDisk(route));
+    }
+
+    private boolean countsOnOldDisk(ClusterMap.Route route) {
+        String name = services.nameOf(services.node());
+        return Wire.replicas(route.range().getMembers()).stream()
+                .map(Ids::nodeOf)
+                .anyMatch(
+                        node -> node != services.node() && services.nameOf(node).equals(name));
     }
 
     private boolean isLevel(Replica replica) {

@@ -142,7 +142,8 @@ public final class Json {
         strings(json, "replicas", range.getReplicasList());
         strings(json, "learners", range.getLearnersList());
         strings(json, "old_disks", range.getOldDisksList());
-        json.writeNumberProperty("bytes", range.getBytes())
+        json.writeBooleanProperty("failing", range.getFailing())
+                .writeNumberProperty("bytes", range.getBytes())
                 .writeNumberProperty("writes_per_s", range.getWrites())
                 .writeNumberProperty("read_micros_per_s", range.getReadMicros())
                 .writeNumberProperty("heat", range.getHeat());

@@ -150,6 +150,7 @@ function paintRanges() {
   const choice = $('colour').value;
   const inZone = new Set(nodes.filter(node => `zone:${node.zone}` === choice).map(node => node.name));
   const running = new Set(nodes.filter(isRunning).map(node => node.name));
+  const mayRun = new Set(nodes.filter(node => isRunning(node) || node.state === 'unknown').map(node => node.name));
   const hottest = ranges.reduce((most, range) => Math.max(most, range.heat), 0.01);
   ground.show(ranges.map(range => {
     const {from, to, heat, leader, replicas} = range;
@@ -157,9 +158,9 @@ function paintRanges() {
     const warmth = Math.round(Math.sqrt(heat / hottest) * (HEAT_RAMP.length - 1));
     const colour = choice === 'heat' ? HEAT_RAMP[warmth] : running.has(server) ? colourOf(server) : GREY;
     return {from, to, fill: [...colour, choice === 'heat' ? 170 + 15 * warmth : 135], edge: [...colour.map(c => c + 40), 255],
-      ...TROUBLE[troubleOf(range, running)]};
+      ...TROUBLE[troubleOf(range, mayRun)]};
   }));
-  const troubles = Map.groupBy(ranges, range => troubleOf(range, running));
+  const troubles = Map.groupBy(ranges, range => troubleOf(range, mayRun));
   const key = (className, colour, text) => {
     const entry = element('span', `server ${className}`, text);
     entry.style.setProperty('--colour', `rgb(${colour.slice(0, 3)})`);
@@ -167,7 +168,7 @@ function paintRanges() {
   };
   const count = kind => plural(troubles.get(kind).length, 'range');
   $('legend').replaceChildren(
-    ...troubles.has('failing') ? [key('bad', TROUBLE.failing.fill, `${count('failing')} without a majority`)] : [],
+    ...troubles.has('failing') ? [key('bad', TROUBLE.failing.fill, `${count('failing')} not serving`)] : [],
     ...troubles.has('risk') ? [key('', TROUBLE.risk.stripe, `${count('risk')} missing a replica`)] : [],
     ...choice === 'heat' ? [...HEAT_RAMP.map((colour, step) =>
       key('', colour, `${compact(100 * hottest * (step / (HEAT_RAMP.length - 1)) ** 2)}%`)), 'of the load that splits'] : []);

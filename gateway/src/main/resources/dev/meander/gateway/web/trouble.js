@@ -8,10 +8,10 @@ let shownProblems;
 
 export const isRunning = node => RUNNING.has(node.state);
 
-/** 'failing' without a majority, 'risk' with a replica missing, or else null. `running` holds servers' names. */
-export function troubleOf({replicas, old_disks}, running) {
+/** 'failing' if it does not serve, 'risk' with a replica missing, or else null. `running` names the servers that may be up. */
+export function troubleOf({replicas, old_disks, failing}, running) {
   const voters = replicas.length + old_disks.length, present = replicas.filter(name => running.has(name)).length;
-  return 2 * present <= voters ? 'failing' : present < voters ? 'risk' : null;
+  return failing || 2 * present <= voters ? 'failing' : present < voters ? 'risk' : null;
 }
 
 /** `stale` greys out the figures and the map, which then show the past. */

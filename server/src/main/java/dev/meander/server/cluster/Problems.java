@@ -37,6 +37,8 @@ final class Problems {
     private final List<Long> held = new ArrayList<>();
     private final List<Long> sealed = new ArrayList<>();
     private final List<Long> leaderless = new ArrayList<>();
+    private final List<Long> divided = new ArrayList<>();
+    private final List<Long> unheard = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
     private final List<Long> growing = new ArrayList<>();
     private final List<Long> noSpare = new ArrayList<>();
@@ -61,6 +63,8 @@ final class Problems {
                 && withoutWholeCopy.isEmpty()
                 && held.isEmpty()
                 && leaderless.isEmpty()
+                && divided.isEmpty()
+                && unheard.isEmpty()
                 && tooFew.isEmpty();
     }
 
@@ -102,12 +106,14 @@ final class Problems {
                                 + " run and reach each other. If their disks are lost, run `meander recover`.");
     }
 
-    void inspect(RangeState state, int damagedCopies, boolean anySealed) {
+    /** Returns whether the range is known not to serve. */
+    boolean inspect(RangeState state, int damagedCopies, boolean anySealed, long silenceNanos) {
         RangeDescriptor range = state.range();
         int voters = range.getMembers().getVotersCount();
         List<Server> absent = new ArrayList<>();
         Set<String> zones = new HashSet<>();
         boolean shares = false;
+        int unknown = 0;
         for (long voter : range.getMembers().getVotersList()) {
             ServerState server = servers.get(Ids.nodeOf(voter));
             if (server != null) {
@@ -115,34 +121,55 @@ final class Problems {
                 shares |= !zone.isEmpty() && !zones.add(zone);
                 if (!server.up()) {
                     absent.add(server.server());
+                    unknown += isUnheard(server, silenceNanos) ? 1 : 0;
                 }
             }
         }
-        if (2 * absent.size() >= voters) {
+        int down = absent.size() - unknown;
+        boolean led = state.leader() != 0 && (RangeKind.of(range) != RangeKind.GROUND || range.getReadersCount() > 0);
+        boolean fails = true;
+        if (2 * down >= voters) {
             withoutMajority.add(range.getId());
             // Bringing back a disk that is written off would only set it aside.
             absent.stream()
                     .filter(server -> server.getState() != Server.State.GONE && !disks.containsKey(server.getId()))
                     .forEach(server -> needed.add(nameOf(server.getId())));
-        } else if (damagedCopies + absent.size() >= voters) {
+        } else if (damagedCopies + down >= voters) {
             withoutWholeCopy.add(range.getId());
         } else if (range.getHeldBy() != 0) {
             held.add(range.getId());
         } else if (voters < policy.minReplicas()) {
             tooFew.add(range.getId());
-        } else if (state.leader() == 0 || (RangeKind.of(range) == RangeKind.GROUND && range.getReadersCount() == 0)) {
-            leaderless.add(range.getId());
-        } else if (anySealed) {
-            sealed.add(range.getId());
-        } else if (damagedCopies > 0) {
-            damaged.add(range.getId());
-        } else if (!absent.isEmpty()) {
-            noSpare.add(range.getId());
-        } else if (voters < fullReplicas) {
-            growing.add(range.getId());
-        } else if (shares) {
-            sharingZone.add(range.getId());
+        } else if (state.leader() == 0 && down > 0 && unknown == 0) {
+            // A server counts as down only after longer than an election takes.
+            divided.add(range.getId());
+        } else {
+            fails = false;
+            if (2 * absent.size() >= voters || damagedCopies + absent.size() >= voters) {
+                unheard.add(range.getId());
+            } else if (!led) {
+                leaderless.add(range.getId());
+            } else if (anySealed) {
+                sealed.add(range.getId());
+            } else if (damagedCopies > 0) {
+                damaged.add(range.getId());
+            } else if (!absent.isEmpty()) {
+                noSpare.add(range.getId());
+            } else if (voters < fullReplicas) {
+                growing.add(range.getId());
+            } else if (shares) {
+                sharingZone.add(range.getId());
+            }
         }
+        return fails;
+    }
+
+    /** Whether a new leader of the control range has yet to hear from this server, be it running or dead. */
+    boolean isUnheard(ServerState server, long silenceNanos) {
+        return !server.up()
+                && Roster.holdsItsName(server.server())
+                && !disks.containsKey(server.server().getId())
+                && server.silentMillis() < silenceNanos / Timing.MILLI;
     }
 
     private String nameOf(long node) {
@@ -207,6 +234,14 @@ final class Problems {
                 tooFew,
                 "Ranges that do not serve until they have " + policy.minReplicas() + " replicas",
                 "Run at least that many servers. For development, set replicas.min to 1.");
+        add(
+                divided,
+                "Ranges whose remaining servers have chosen no leader, so that their queries and writes fail",
+                "Start the servers that are down, and check the network between the others.");
+        add(
+                unheard,
+                "Ranges whose servers have yet to report to the control range's new leader",
+                "Ask again in a few seconds.");
         add(leaderless, "Ranges that are choosing a leader", "If it lasts, check the network between their servers.");
         if (!tiled) {
             problems.add(problem(

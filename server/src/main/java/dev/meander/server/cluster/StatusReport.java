@@ -73,7 +73,11 @@ final class StatusReport {
         for (ServerState server : servers) {
             ClusterStatus.Node.Builder node = nodes.get(server.server().getId());
             if (node != null) {
-                node.setState(stateOf(server, problems.diskOf(node.getId()), node.getReplicas(), silenceNanos));
+                node.setState(stateOf(
+                        server,
+                        problems.diskOf(node.getId()),
+                        node.getReplicas(),
+                        problems.isUnheard(server, silenceNanos)));
             }
         }
         boolean serving = tiled && problems.allServe();
@@ -108,7 +112,7 @@ final class StatusReport {
                 .map(server -> new ServerState(server, false, true, 0))
                 .toList();
         StatusReport report = new StatusReport(host.config().settings().placement(), servers);
-        ranges.forEach(report::add);
+        ranges.forEach(range -> report.add(range, false));
         report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
         report.describe(host.self().getId(), host.setup(), !host.hasCaughtUp());
         report.status.setClusterVersion(host.version().current());
@@ -134,7 +138,7 @@ final class StatusReport {
         return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;
     }
 
-    private static String stateOf(ServerState server, DiskState disk, int replicas, long silenceNanos) {
+    private static String stateOf(ServerState server, DiskState disk, int replicas, boolean unheard) {
         if (disk.getVerdict() != DiskState.Verdict.CONFIRMED) {
             return disk.getVerdict() == DiskState.Verdict.OUTDATED
                     ? "outdated"
@@ -145,8 +149,7 @@ final class StatusReport {
             return "drained";
         }
         if (!server.up()) {
-            // A new leader of the control range has yet to hear from it, be it running or dead.
-            return server.silentMillis() < silenceNanos / Timing.MILLI ? "unknown" : "down";
+            return unheard ? "unknown" : "down";
         }
         return draining ? "draining" : server.hasRoom() ? "up" : "full";
     }
@@ -156,7 +159,7 @@ final class StatusReport {
         return status.setRangeCount(status.getRangesCount());
     }
 
-    void add(RangeState state) {
+    void add(RangeState state, boolean failing) {
         RangeDescriptor range = state.range();
         RangeLoad load = state.load();
         RangeKind kind = RangeKind.of(range);
@@ -167,6 +170,7 @@ final class StatusReport {
                 .setItems(load.getItems())
                 .setBytes(load.getBytes())
                 .setLeader(name(state.leader()))
+                .setFailing(failing)
                 .setLeaving(name(Ids.nodeOf(range.getLeaving())))
                 .setWrites(load.getWrites())
                 .setReadMicros(load.getReadMicros())

@@ -73,18 +73,19 @@ final class Statuses {
         Problems problems = new Problems(policy, servers, roster.detours(), roster.unconfirmed());
         Multiset<Long> quarantined = roster.rangesIn(DiskState::getQuarantinedList);
         Multiset<Long> sealed = roster.rangesIn(DiskState::getSealedList);
+        long silenceNanos = Timing.silence(host.map());
         ledger.view(view -> Slices.each(
                 host.loop(),
                 view.ranges(),
                 RANGES_PER_SLICE,
-                range -> {
-                    report.add(range);
-                    problems.inspect(
-                            range,
-                            quarantined.count(range.range().getId()),
-                            sealed.contains(range.range().getId()));
-                },
-                () -> publish(report.current(problems, view.tiled(), planned, Timing.silence(host.map())))));
+                range -> report.add(
+                        range,
+                        problems.inspect(
+                                range,
+                                quarantined.count(range.range().getId()),
+                                sealed.contains(range.range().getId()),
+                                silenceNanos)),
+                () -> publish(report.current(problems, view.tiled(), planned, silenceNanos))));
     }
 
     private void publish(ClusterStatus fresh) {
