@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.internal.call.Errors;
 import dev.meander.geo.Span;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +82,23 @@ class OverloadTest {
 
         assertThat(refused).isCompletedExceptionally();
         assertThat(cluster.received(MAP)).hasSize(maps + 1);
+    }
+
+    @Test
+    void callsThatTimeOutTogetherEndWithinASecondOfThat() {
+        AsyncClient client = forOtherThreads(options -> options.withTimeout(Duration.ofSeconds(2)));
+        IntStream.rangeClosed(1, 3).forEach(server -> cluster.server(server).frozen = true);
+
+        // Ending a call takes the thread 0.3 ms.
+        List<Ending> endings = offer(
+                10_000,
+                1,
+                i -> client.put("bikes", "b" + i, 10, 10, new byte[0])
+                        .whenComplete((outcome, error) -> cluster.loop.spend(3 * MS / 10)));
+
+        long longest = endings.stream().mapToLong(Ending::tookNanos).max().orElseThrow();
+        KnownIssue.shows(
+                "longest call", () -> assertThat(longest).as("longest call").isLessThan(3 * SECOND));
     }
 
     @Test

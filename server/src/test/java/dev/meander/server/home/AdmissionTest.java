@@ -2,6 +2,7 @@ package dev.meander.server.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,15 @@ class AdmissionTest {
             longest = lump < 50 ? 0 : Math.max(longest, longestNanos);
         }
         assertThat(longest).isLessThan(2000 * MS);
+    }
+
+    @Test
+    void anOverloadThatBeginsWithAStallHasWritesWaitTwoSecondsAtMost() {
+        run(1200, 3 * CAPACITY, 0);
+        run(10_000, 3 * CAPACITY, CAPACITY);
+        KnownIssue.shows(
+                "longest wait",
+                () -> assertThat(longestNanos).as("longest wait").isLessThan(2000 * MS));
     }
 
     @Test
