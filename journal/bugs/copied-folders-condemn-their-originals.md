@@ -20,10 +20,13 @@
 | `Roster` | A report does not move a server that is up. |
 | `Census` | `recover` asks every address that anybody remembers, and stops if two servers have one id. |
 
+The rule for greetings at first shut out a server that had moved while another was paused, once their only seed died. A model testing the fix found that. The one that missed the move now follows such a
+greeting if both have been without a control range for 6 s, and the listed address is vacant.
+
 We weighed having a sighting name its address, so that the originals could disown it. But the server in between had by then taken the copies' entries too. A new cluster id for copies would be a feature, and would not help whoever forgets it.
 
-What cannot be told apart: copies that start while their originals are down, and that name a live server in `--join` or find none of their own seeds. That is a move, and the originals are then the old copies.
+What cannot be told apart: copies that start while their originals are down, and that name a live server in `--join` or find none of their own seeds, or have no control range while that server has none. That is a move, and the originals are then the old copies.
 
-**Cost.** A server that has moved waits up to 1.5 s if its old address is silent. One that was off while the others moved finds them only through its `--join` list, or by being on theirs.
+**Cost.** A server that has moved waits up to 1.5 s if its old address is silent. One that has missed a move, and knows only dead servers, takes 6 s longer to learn of it.
 
 **Test.** `CopiedFolderScenarioTest`. Its `copiesThatAreToldToJoinALiveServerHideNoWrite` is the case that stays open.

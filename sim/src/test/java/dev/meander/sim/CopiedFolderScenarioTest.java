@@ -126,6 +126,24 @@ class CopiedFolderScenarioTest {
         stage.finish();
     }
 
+    @Test
+    void aServerThatMissedAMoveFollowsItThoughNeitherIsTheOthersSeed() {
+        Stage small = new Stage(1, 3, Map.of());
+        List<Machine> machines = small.cluster.machines;
+        Runnable resume = machines.get(2).pause();
+        small.world.runFor(3 * SECONDS);
+        machines.get(1).stop(false);
+        machines.set(1, small.cluster.copy(machines.get(1), "s2", List.of("n1:7000")));
+        machines.get(1).start();
+        small.world.runFor(10 * SECONDS);
+        small.populate(5);
+
+        machines.getFirst().stop(false);
+        resume.run();
+        small.world.runFor(30 * SECONDS);
+        small.populate(10);
+    }
+
     private List<Machine> copies(List<String> seeds) {
         List<Machine> copies = IntStream.range(0, 3)
                 .mapToObj(index -> cluster.copy(three.get(index), "s" + (index + 1), seeds))

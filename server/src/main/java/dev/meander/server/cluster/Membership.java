@@ -1,5 +1,7 @@
 package dev.meander.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.JoinReply;
@@ -9,8 +11,10 @@ import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -24,6 +28,9 @@ final class Membership {
     /** A cluster that turns up at a join address later than this is the newcomer, and we are not. */
     private static final long SUSPICION_NANOS = 30 * Timing.SECOND;
 
+    /** Longer than a cluster takes to have a control range again after a restart. */
+    private static final long STRANDED_NANOS = 2 * Timing.SILENCE;
+
     private final Host host;
     private final IntSupplier serversUp;
     private final List<String> seeds;
@@ -32,6 +39,9 @@ final class Membership {
 
     private final Newcomer newcomer;
     private final Relocation relocation;
+    /** The nodes that have greeted from another address than is listed, and are about to be looked for. */
+    private final Set<Long> following = new HashSet<>();
+
     private final long startNanos;
     private int nextSeed;
     private int waiting;
@@ -93,11 +103,44 @@ final class Membership {
             Server listed = host.map().server(greeting.getServer().getId());
             if (listed != null) {
                 host.map().learn(greeting.getServer());
+                followIfStranded(greeting.getServer());
                 // A disk that has been written off hears of it from nobody else.
                 reply.getMapBuilder().addServers(listed);
             }
         }
         return reply.build();
+    }
+
+    /**
+     * A server that has missed another's move hears of it by gossip, unless all whom it knows are down. The two may then
+     * be a majority. So it goes to the address that a greeting came from, if both stay without a control range and the
+     * listed address is vacant. A second cluster on copies has a control range of its own, but for moments.
+     */
+    private void followIfStranded(Server greeter) {
+        if (serversUp.getAsInt() > 0 || !isListedElsewhere(greeter) || !following.add(greeter.getId())) {
+            return;
+        }
+        Consumer<JoinReply> follow = reply -> {
+            if (reply.getCluster() == host.cluster() && reply.getServersUp() == 0 && serversUp.getAsInt() == 0) {
+                host.map().learn(reply.getMap());
+            }
+        };
+        host.loop()
+                .schedule(
+                        STRANDED_NANOS,
+                        () -> relocation.whoIsAt(requireNonNull(host.map().server(greeter.getId())), there -> {
+                            following.remove(greeter.getId());
+                            if (!stopped
+                                    && isListedElsewhere(greeter)
+                                    && there.getSelf().getId() != greeter.getId()) {
+                                call(greeter.getAddress(), false, follow);
+                            }
+                        }));
+    }
+
+    private boolean isListedElsewhere(Server server) {
+        Server listed = host.map().server(server.getId());
+        return listed != null && !listed.getAddress().equals(server.getAddress());
     }
 
     private void joined() {
@@ -275,12 +318,22 @@ final class Membership {
                                 .setServer(record)));
     }
 
+    /** As part of a round, which ends when none is awaited. */
     private void ask(String address, boolean withAddress, Consumer<JoinReply> onReply) {
         waiting++;
-        unnamed(() -> host.calls().call(address, greeting(withAddress), 2 * Timing.report(host.map()), reply -> {
+        call(address, withAddress, reply -> {
             waiting--;
-            onReply.accept(reply.getControlReply().getJoin());
-        }));
+            onReply.accept(reply);
+        });
+    }
+
+    private void call(String address, boolean withAddress, Consumer<JoinReply> onReply) {
+        unnamed(() -> host.calls()
+                .call(
+                        address,
+                        greeting(withAddress),
+                        2 * Timing.report(host.map()),
+                        reply -> onReply.accept(reply.getControlReply().getJoin())));
     }
 
     /** A server refuses unread what names another cluster, and then we would not learn whether that one works. */

@@ -41,13 +41,23 @@ final class Relocation {
             return;
         }
         asking = true;
-        Message.Builder request = Message.newBuilder()
-                .setRecovery(RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.getDefaultInstance()));
-        host.calls().call(listed.getAddress(), request, Timing.CALL, reply -> {
+        whoIsAt(listed, there -> {
             asking = false;
             dueNanos = host.loop().nanos() + Timing.REPORT;
-            judge(listed, reply.getRecoveryReply().getSurvey());
+            judge(listed, there);
         });
+    }
+
+    /** The answer is empty if nobody is at its address. */
+    void whoIsAt(Server listed, Consumer<Survey> answer) {
+        Message.Builder request = Message.newBuilder()
+                .setRecovery(RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.getDefaultInstance()));
+        host.calls()
+                .call(
+                        listed.getAddress(),
+                        request,
+                        Timing.CALL,
+                        reply -> answer.accept(reply.getRecoveryReply().getSurvey()));
     }
 
     /** If the other waits for its peers, they have yet to say which of the two is sound. */
