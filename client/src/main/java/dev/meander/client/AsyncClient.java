@@ -11,6 +11,7 @@ import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.ControlCall;
 import dev.meander.client.internal.call.PageQueue;
+import dev.meander.client.internal.call.PingAny;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.read.Export;
@@ -233,6 +234,12 @@ public final class AsyncClient implements AutoCloseable {
         CompletableFuture<Void> future = new CompletableFuture<>();
         loops.first().open(future::completeExceptionally, scope -> new AwaitMap(scope, future).resume());
         return future;
+    }
+
+    /** Completes once any server has answered. Unlike {@link #status}, it never waits for the control range. */
+    public CompletableFuture<Void> ping() {
+        return this.<Boolean>call((scope, done) -> new PingAny(scope, () -> done.accept(true)).resume())
+                .thenAccept(answered -> {});
     }
 
     /** Runs the reader on the loop, with the client's cached map, which it must not change or keep. */

@@ -78,10 +78,10 @@ public final class Metrics {
         slowCalls.record(call, nanos, line -> details.accept(line.add("outcome", outcome)));
     }
 
-    /** The text format. {@code status} is null when the cluster did not answer. */
-    public byte[] scrape(@Nullable ClusterStatus status) {
+    /** The text format. {@code status} is null if none came in time, though a server may have answered a ping. */
+    public byte[] scrape(@Nullable ClusterStatus status, boolean pinged) {
         List<MetricSnapshot> all = new ArrayList<>(registry.scrape().stream().toList());
-        all.add(single("reachable", "1 if a server answered this scrape", status == null ? 0 : 1));
+        all.add(single("reachable", "1 if a server answered this scrape", status != null || pinged ? 1 : 0));
         addVerdict(all, status == null ? UNREACHABLE : status);
         // Only the control range knows the loads and the servers' states. Unknown is not zero, so it is left out.
         if (status != null && status.getCurrent()) {

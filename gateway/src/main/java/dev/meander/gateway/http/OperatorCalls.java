@@ -28,10 +28,11 @@ final class OperatorCalls {
 
     static void metrics(Exchange exchange) {
         Worker worker = exchange.worker();
+        CompletableFuture<Boolean> pinged = worker.client().ping().handle((_, thrown) -> thrown == null);
         exchange.reply(
                 Metrics.CONTENT_TYPE,
                 soon(exchange, worker.status(true))
-                        .handle((status, thrown) -> worker.metrics().scrape(status)));
+                        .handle((status, thrown) -> worker.metrics().scrape(status, pinged.getNow(false))));
     }
 
     static void health(Exchange exchange) {
@@ -41,8 +42,12 @@ final class OperatorCalls {
     /** Not tied to every range serving: one lost range must not take all gateways out of a load balancer. */
     static void ready(Exchange exchange) {
         Worker worker = exchange.worker();
-        exchange.reply(soon(exchange, worker.client().ready().thenCompose(mapped -> worker.status(false)))
-                .handle((status, thrown) -> {
+        exchange.reply(soon(
+                        exchange,
+                        worker.client()
+                                .ready()
+                                .thenCompose(mapped -> worker.client().ping()))
+                .handle((_, thrown) -> {
                     if (thrown != null) {
                         throw new MeanderException(ErrorCode.UNAVAILABLE, "the gateway cannot reach the cluster");
                     }

@@ -12,6 +12,7 @@ import dev.meander.wire.JoinRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.OrderBatch;
+import dev.meander.wire.StatusRequest;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's part in the cluster: it joins, reports, gossips, and takes charge while it leads the control range. */
 public final class ClusterService {
+    /** Enough to pass over one silent replica of the control range, and less than a gateway's scrape waits. */
+    private static final long STATUS_NANOS = Timing.CALL * 3 / 2;
+
     private static final int MAX_FORWARDED = 2048;
 
     private final Host host;
@@ -107,15 +111,28 @@ public final class ClusterService {
             return;
         }
         forwarded++;
+        Consumer<Message> onAnswer = request.hasStatus() ? orFromMapAlone(request.getStatus(), reply) : reply;
         route.call(request, answer -> {
             forwarded--;
-            if (request.hasStatus() && answer.hasFailure()) {
-                reply.accept(answered(
-                        ControlReply.newBuilder().setStatus(StatusReport.fromMapAlone(host, request.getStatus()))));
-            } else {
-                reply.accept(answer);
-            }
+            onAnswer.accept(answer);
         });
+    }
+
+    /** Replies once: with the control range's status, or with this server's own if that fails or is late. */
+    private Consumer<Message> orFromMapAlone(StatusRequest request, Consumer<Message> reply) {
+        boolean[] replied = {false};
+        Consumer<Message> once = answer -> {
+            if (!replied[0]) {
+                replied[0] = true;
+                reply.accept(
+                        answer.hasFailure()
+                                ? answered(
+                                        ControlReply.newBuilder().setStatus(StatusReport.fromMapAlone(host, request)))
+                                : answer);
+            }
+        };
+        host.loop().schedule(STATUS_NANOS, () -> once.accept(failed(Failure.Code.UNAVAILABLE, "no status in time")));
+        return once;
     }
 
     private void answerHere(ControlRequest request, Consumer<Message> reply) {

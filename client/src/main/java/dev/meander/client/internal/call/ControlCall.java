@@ -46,8 +46,10 @@ public final class ControlCall extends Operation {
         if (reply.hasControlReply()) {
             if (reply.getControlReply().hasStatus()
                     && !reply.getControlReply().getStatus().getCurrent()) {
-                // This server may be cut off, and another may reach the control range.
+                // This server may be cut off, and another may reach the control range. The feed passes over
+                // those that are silent, so that the next call need not wait for them.
                 cluster.feed.leave(address);
+                cluster.feed.refresh();
             }
             onReply.accept(reply.getControlReply());
             return;

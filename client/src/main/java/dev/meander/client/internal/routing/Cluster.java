@@ -73,10 +73,12 @@ public final class Cluster {
                     ? failure
                     : Wire.failure(Failure.Code.UNAVAILABLE, "cannot reach the cluster: " + failure.getMessage());
         }
+        int present = 0;
         StringJoiner replicas = new StringJoiner(", ");
         for (long replica : route.range().getMembers().getVotersList()) {
             Peer peer = peers.ofReplica(replica);
             if (peer != null) {
+                present += peer.isReplaced() || peer.isDown(loop.nanos()) ? 0 : 1;
                 replicas.add(
                         peer.isReplaced()
                                 ? "the old disk of " + peer.name()
@@ -84,10 +86,14 @@ public final class Cluster {
             }
         }
         String kind = RangeKind.of(route.range()).name().toLowerCase(Locale.ROOT);
+        // The client knows only who answers it. The servers may reach each other when it cannot, or the reverse.
+        String known = 2 * present > route.range().getMembers().getVotersCount()
+                ? "most of its replicas answer, but none has served this call"
+                : "it needs a majority of its replicas, and this client reaches too few";
         return Wire.failure(
                 Failure.Code.UNAVAILABLE,
-                kind + " range " + route.range().getId() + " is unavailable; it needs a majority of its replicas ("
-                        + replicas + ")" + (last.isEmpty() ? "" : ": " + last));
+                kind + " range " + route.range().getId() + " is unavailable; " + known + " (" + replicas + ")"
+                        + (last.isEmpty() ? "" : ": " + last));
     }
 
     /** Notes that no replica of the route could be used just now. True when waiting longer is pointless. */
