@@ -201,10 +201,15 @@ final class Store {
             sweep.nextSlice(runs).ifPresent(due::add);
         }
         for (Merge merge : due) {
-            if (!merging.containsKey(merge.level()) && space.fits(merge.bytes())) {
+            if (!merging.containsKey(merge.level()) && hasRoomFor(merge)) {
                 start(merge);
             }
         }
+    }
+
+    /** Checkpoints go on below the reserve, and each adds a file. A merge of a level frees all that it takes when it ends. */
+    private boolean hasRoomFor(Merge merge) throws IOException {
+        return space.fits(merge.bytes()) || (merge.level() != Run.SLICE && space.fitsTwice(merge.bytes()));
     }
 
     /** Whether a merge is about to replace it. */

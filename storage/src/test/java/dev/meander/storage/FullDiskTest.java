@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.meander.geo.Key;
+import dev.meander.testkit.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +106,43 @@ class FullDiskTest {
             assertThat(driver.runUntil(() -> runs.list().length != 4, Duration.ofSeconds(2)))
                     .isFalse();
             assertThat(driver.disk.hasRoom()).isTrue();
+        }
+    }
+
+    @Test
+    void smallRunsAreMergedFarBelowTheReserve() throws IOException {
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            await(driver, () -> volume.resolve("node/ballast").toFile().length() >= 1 << 20);
+            // The reserve is 8 MiB.
+            long free = Files.getFileStore(volume).getUsableSpace();
+            Files.write(volume.resolve("filler"), new byte[(int) free - (3 << 20)]);
+            for (int run = 0; run < 3 * Merge.WIDTH; run++) {
+                Changes changes = new Changes();
+                changes.putRow(new Key(run, 0), new byte[1], new byte[10]);
+                driver.checkpoint(changes);
+            }
+            File runs = volume.resolve("node/data/runs").toFile();
+            await(driver, () -> runs.list().length < 2 * Merge.WIDTH);
+        }
+    }
+
+    /** Until it is open its server does not listen, so peers that have restarted too wait for its word on their disks. */
+    @Test
+    void aFolderOpensOnAFullDiskThatHasTakenItsBallast() throws Exception {
+        Path node = volume.resolve("node");
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            driver.checkpoint(model.changes(100));
+        }
+        Files.deleteIfExists(node.resolve("ballast"));
+        fill();
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            Future<FileDisk> opened = thread.submit(() -> FileDisk.open(node, _ -> {}, _ -> {}));
+            try {
+                KnownIssue.shows("TimeoutException", () -> opened.get(2, TimeUnit.SECONDS));
+            } finally {
+                Files.delete(volume.resolve("filler"));
+                opened.get().close();
+            }
         }
     }
 
