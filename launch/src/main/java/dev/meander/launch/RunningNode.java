@@ -149,6 +149,9 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         if (running.host().cluster() == 0) {
             return Optional.of("not in a cluster yet");
         }
+        if (running.host().diskHangs()) {
+            return Optional.of("its disk hangs");
+        }
         return requireNonNull(probe)
                 .whyIsolated()
                 .or(() -> running.host().confirmed()

@@ -163,6 +163,11 @@ final class NodeHost implements Host {
     }
 
     @Override
+    public boolean diskHangs() {
+        return replicas.diskHangs();
+    }
+
+    @Override
     public boolean hasRoom() {
         return replicas.persistence().hasRoom();
     }

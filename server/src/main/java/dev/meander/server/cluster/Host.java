@@ -70,6 +70,9 @@ public interface Host {
 
     boolean hasRoom();
 
+    /** Whether its disk has long stopped working, so that no range can count on it. */
+    boolean diskHangs();
+
     /** The work that fills this node, as a share of what fills a fast one. */
     double speed();
 

@@ -61,6 +61,10 @@ final class Reporter {
     }
 
     void tick() {
+        if (host.diskHangs()) {
+            // It is then down for the control range, of any release: a problem in the status, and soon repaired.
+            return;
+        }
         long now = host.loop().nanos();
         boolean look = now >= Math.min(lookNanos, dueNanos);
         if (waiting || now < mutedNanos || (!look && mapPosition == host.map().position())) {

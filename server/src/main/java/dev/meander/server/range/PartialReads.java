@@ -39,6 +39,7 @@ final class PartialReads {
 
     private final Services services;
     private final Disk disk;
+    private final DiskWork work;
     private final Budget budget;
     private final long pauseNanos;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
@@ -47,9 +48,10 @@ final class PartialReads {
     private boolean retrying;
 
     /** {@code pauseNanos} lies between two reads for which there is no room. */
-    PartialReads(Services services, Disk disk, Budget budget, long pauseNanos) {
+    PartialReads(Services services, Disk disk, DiskWork work, Budget budget, long pauseNanos) {
         this.services = services;
         this.disk = disk;
+        this.work = work;
         this.budget = budget;
         this.pauseNanos = pauseNanos;
     }
@@ -74,8 +76,13 @@ final class PartialReads {
                 underWay++;
                 budget.add(waiting.remove().bytes, 0);
                 services.counters().count(Counters.Event.BLOCK_READS);
+                // A read that keeps no rows is a pass over its whole range.
+                DiskWork.Queue.Job job = (request.bytes == 0 ? work.longReads : work.blockReads).begin();
                 disk.readStored(
-                        request.spans, request.loader, _ -> finish(request, true), () -> finish(request, false));
+                        request.spans,
+                        request.loader,
+                        _ -> finish(request, job, true),
+                        () -> finish(request, job, false));
             } else {
                 return;
             }
@@ -95,7 +102,8 @@ final class PartialReads {
         return underWay == 0 && leftNanos <= 0;
     }
 
-    private void finish(Request request, boolean whole) {
+    private void finish(Request request, DiskWork.Queue.Job job, boolean whole) {
+        job.end();
         long before = request.state.memoryBytes();
         if (whole && request.isCurrent()) {
             request.loader.install();

@@ -45,6 +45,7 @@ public final class Persistence implements ReplicaHost.Store {
 
     private final Disk disk;
     private final Heap heap;
+    final DiskWork work = new DiskWork();
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
 
@@ -213,7 +214,22 @@ public final class Persistence implements ReplicaHost.Store {
         if (replica.unsaved) {
             checkpoint();
         }
-        disk.read(span, reader, done, damaged);
+        readTimed(span, reader, done, damaged);
+    }
+
+    private <T extends Disk.RowReader> void readTimed(Span span, T reader, Consumer<T> done, Runnable damaged) {
+        DiskWork.Queue.Job job = work.longReads.begin();
+        disk.read(
+                span,
+                reader,
+                whole -> {
+                    job.end();
+                    done.accept(whole);
+                },
+                () -> {
+                    job.end();
+                    damaged.run();
+                });
     }
 
     /** Keeps the rows as they are now, for as many reads as it takes. */
@@ -244,7 +260,7 @@ public final class Persistence implements ReplicaHost.Store {
                 || !replica.span().intersect(span).equals(span)) {
             failed.run();
         } else if (savedIndexes.getOrDefault(replica.id(), 0L) >= index) {
-            disk.read(span, reader, done, failed);
+            readTimed(span, reader, done, failed);
         } else {
             changed(replica);
             checkpointSoon(() -> readSaved(replica, index, span, reader, done, failed));
@@ -302,7 +318,9 @@ public final class Persistence implements ReplicaHost.Store {
         checkpointsInFlight++;
         bytesInFlight += bytes;
         services.counters().count(CHECKPOINTS);
+        DiskWork.Queue.Job job = work.checkpoints.begin();
         disk.checkpoint(written, () -> {
+            job.end();
             changes.reuse(written);
             checkpointsInFlight--;
             bytesInFlight -= bytes;

@@ -80,7 +80,6 @@ public final class Replicas {
         this.states = states;
         this.guide = disk;
         this.cadence = Cadence.of(services.settings());
-        this.syncs = new Syncs(services.loop(), cadence);
         this.scheduler = new ReplicaScheduler(services.loop(), new RoundOutput());
         this.batcher = new ProposalBatcher(
                 services.loop(), services.clock(), services.settings().get(Setting.PACE_MICROS), scheduler::addTask);
@@ -92,6 +91,7 @@ public final class Replicas {
                 services.loop().nanos());
         this.table = new ReplicaTable(services, saved.removed());
         this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
+        this.syncs = new Syncs(services.loop(), cadence, persistence.work);
         this.logRoom = new LogRoom(services.settings(), persistence::isLogBehind);
         this.peers = new Peers(services, cadence, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
@@ -142,6 +142,11 @@ public final class Replicas {
 
     public void setImporting(boolean importing) {
         residency.setImporting(importing);
+    }
+
+    /** Whether the disk has long stopped working, and not for lack of space. */
+    public boolean diskHangs() {
+        return syncs.hangs() && persistence.hasRoom();
     }
 
     public boolean confirmed() {
@@ -437,7 +442,8 @@ public final class Replicas {
 
         @Override
         public void sign(PeerBatch.Builder batch) {
-            rollback.sign(batch.setDiskSlow(syncs.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
+            rollback.sign(batch.setDiskSlow(syncs.isSlow())
+                    .setStopping(batch.getStopping() || rollback.isStuck() || diskHangs()));
         }
     }
 

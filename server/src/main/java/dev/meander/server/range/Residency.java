@@ -104,8 +104,8 @@ final class Residency implements ReplicaHost.Memory {
         this.disk = disk;
         this.budget = services.settings().memoryBytes();
         this.rowBudget = budget;
-        this.forLogs = new PartialReads(services, disk, new PartialBudget(), 0);
-        this.forSearches = new PartialReads(services, disk, new PartialBudget(), MIN_STAY_NANOS);
+        this.forLogs = new PartialReads(services, disk, persistence.work, new PartialBudget(), 0);
+        this.forSearches = new PartialReads(services, disk, persistence.work, new PartialBudget(), MIN_STAY_NANOS);
     }
 
     @Override

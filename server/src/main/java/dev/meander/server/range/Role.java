@@ -55,7 +55,21 @@ final class Role {
                 && nowNanos - leaderSeenNanos > services.map().failover().electionNanos();
     }
 
+    /** A leader that cannot apply its first entry never gets a {@link Leadership}, which would hand over. */
+    private void handOverUnbegun() {
+        raft.members().getVotersList().stream()
+                .filter(voter -> voter != replica.self()
+                        && raft.isActive(voter)
+                        && raft.match(voter) == raft.lastIndex()
+                        && peers.canLead(Ids.nodeOf(voter)))
+                .findFirst()
+                .ifPresent(raft::transferTo);
+    }
+
     void tick(long nowNanos) {
+        if (raft.isLeader() && leadership().isEmpty() && peers.shouldHandOver()) {
+            handOverUnbegun();
+        }
         if (raft.leader() != 0) {
             leaderSeenNanos = nowNanos;
         }

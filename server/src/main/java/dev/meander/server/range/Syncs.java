@@ -6,18 +6,26 @@ import dev.meander.server.base.Median;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Times the log's syncs, one write at a time: how long they usually take, and whether the disk has stopped. */
+/**
+ * Times the log's syncs, one write at a time: how long they usually take, and whether the disk has stopped, with those or
+ * with its other {@link DiskWork}. A server whose disk is <em>stuck</em> leaves its ranges to peers whose disks are quick.
+ * Once that has lasted five times as long, the disk <em>hangs</em>, and the server counts as down.
+ */
 final class Syncs {
     private static final Logger LOG = LoggerFactory.getLogger(Syncs.class);
 
+    private static final int HANG_IN_STUCK = 5;
+
     private final Loop loop;
+    private final DiskWork work;
     private final int stuckTicks;
     private final Median usual = new Median();
     private boolean timing;
     private int waitedTicks;
     private int lastTicks;
 
-    Syncs(Loop loop, Cadence cadence) {
+    Syncs(Loop loop, Cadence cadence, DiskWork work) {
+        this.work = work;
         this.loop = loop;
         this.stuckTicks = 2 * cadence.election();
     }
@@ -39,8 +47,13 @@ final class Syncs {
     }
 
     void tick() {
-        if (timing && ++waitedTicks == stuckTicks) {
-            LOG.warn("the disk has stopped syncing: this server hands over the ranges that it leads");
+        boolean wasStuck = isStuck();
+        work.tick();
+        waitedTicks += timing ? 1 : 0;
+        if (isStuck() && !wasStuck) {
+            LOG.warn(
+                    "the disk has stopped {}: this server hands over the ranges that it leads",
+                    waitedTicks >= stuckTicks ? "syncing" : "reading, or writing checkpoints");
         }
     }
 
@@ -49,10 +62,27 @@ final class Syncs {
     }
 
     boolean isSlow() {
-        return 4 * Math.max(waitedTicks, lastTicks) >= stuckTicks;
+        return 4 * Math.max(longestWaitTicks(), lastTicks) >= stuckTicks;
     }
 
     boolean isStuck() {
-        return waitedTicks >= stuckTicks;
+        return longestWaitTicks() >= stuckTicks;
+    }
+
+    boolean hangs() {
+        return Math.max(shortWorkTicks(), longWorkTicks()) >= (long) HANG_IN_STUCK * stuckTicks;
+    }
+
+    /** Long work makes the disk stuck only once it hangs. */
+    private long longestWaitTicks() {
+        return Math.max(shortWorkTicks(), longWorkTicks() / HANG_IN_STUCK);
+    }
+
+    private long shortWorkTicks() {
+        return Math.max(waitedTicks, work.blockReads.waitedTicks());
+    }
+
+    private long longWorkTicks() {
+        return Math.max(work.longReads.waitedTicks(), work.checkpoints.waitedTicks());
     }
 }
