@@ -10,8 +10,9 @@
 since the last one ended, since a sound disk may have a queue of them.
 
 Handing over was not enough. Such a server still acknowledges entries, so it looks a fit successor, and a leader that cannot apply its first entry never got as far as handing over. It now
-does, and a server whose disk hangs tells its peers that it is stopping.
+does, and the planner gives nothing to a server whose disk [hangs](a-hung-disk-counts-as-healthy.md). At first such a server also told its peers that it was stopping. That took
+its leases, though it can still answer from memory, and `LeaseScenarioTest` failed.
 
 **Cost.** Writes to its ranges wait for 2 s first. One read that takes that long moves all of a server's leads.
 
-**Test.** `HungDiskScenarioTest.aLeaderWhoseReadsHangGivesUpItsRangesAndTakesNoneBack`. None has checkpoints alone hang.
+**Test.** `HungDiskScenarioTest.aLeaderWhoseReadsHangGivesUpItsRangesAndKeepsNoneThatItIsHanded`. None has checkpoints alone hang.

@@ -24,7 +24,7 @@ class HungDiskScenarioTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void aLeaderWhoseReadsHangGivesUpItsRangesAndTakesNoneBack(long seed) {
+    void aLeaderWhoseReadsHangGivesUpItsRangesAndKeepsNoneThatItIsHanded(long seed) {
         Stage stage = new Stage(seed, 3, Map.of("memory.mb", "1"));
         for (int i = 0; i < ITEMS; i++) {
             assertThat(stage.client.writeNow(large(stage, i)).error()).isNull();
@@ -44,6 +44,7 @@ class HungDiskScenarioTest {
             stage.world.runFor(SECONDS / 5);
         }
 
+        stage.world.runFor(2 * SECONDS);
         assertThat(hung.ranges()).noneMatch(local -> local.leading());
         assertThat(stage.problems()).anyMatch(problem -> problem.contains(hung.toString()));
         hung.drive.readNanos = 0;

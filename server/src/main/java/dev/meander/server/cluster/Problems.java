@@ -273,7 +273,7 @@ final class Problems {
         add(
                 inState(nodes, "down"),
                 "Servers that are down",
-                "Start them again, or drain them by name to retire them. Their replicas are replaced after "
+                "Start them again, check the disks of any that run, or drain them by name to retire them. Their replicas are replaced after "
                         + policy.repairMillis() / 1000 + " s, or " + policy.zoneRepairMillis() / 1000
                         + " s if their whole zone is out.");
         add(

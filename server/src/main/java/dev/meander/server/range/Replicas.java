@@ -442,8 +442,7 @@ public final class Replicas {
 
         @Override
         public void sign(PeerBatch.Builder batch) {
-            rollback.sign(batch.setDiskSlow(syncs.isSlow())
-                    .setStopping(batch.getStopping() || rollback.isStuck() || diskHangs()));
+            rollback.sign(batch.setDiskSlow(syncs.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
         }
     }
 
