@@ -10,7 +10,9 @@ import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Name;
@@ -136,7 +138,11 @@ class DropScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aDropWhoseStartIsHeldUpInTheNetworkNeverBeginsOnceAnotherHas(long seed) {
-        Stage stage = withDistantHome(seed);
+        assertHeldUpStartDeletesNothing(withDistantHome(seed));
+    }
+
+    private static void assertHeldUpStartDeletesNothing(Stage stage) {
+        stage.populate(BIKES);
         SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(300)));
         List<Runnable> heal = holdUpStart(stage, hasty);
         CompletableFuture<Long> first = begin(hasty, client -> client.dropLayer("bikes"));
@@ -148,6 +154,19 @@ class DropScenarioTest {
         stage.world.runFor(5 * World.SECONDS);
 
         assertThat(call(stage, AsyncClient::layers).join()).containsEntry("bikes", (long) BIKES);
+    }
+
+    /** Servers of 0.3.0 ignore that a step only asks. */
+    @Test
+    void anOvertakenDropCutsNothingAmongServersOfTheLastRelease() {
+        Stage stage = new Stage(
+                1, 6, new Settings(Map.of()), machine -> machine.install(new Versions(1, 1), _ -> {}, (_, _) -> {}));
+        stage.cluster.network.setCensor(message -> message.hasDropStep()
+                ? message.toBuilder()
+                        .setDropStep(message.getDropStep().toBuilder().clearOnlyAsk())
+                        .build()
+                : message);
+        assertHeldUpStartDeletesNothing(stage);
     }
 
     @Test

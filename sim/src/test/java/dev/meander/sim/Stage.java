@@ -24,6 +24,7 @@ import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A formed cluster in three zones, with one client and one town, for a scripted scenario. */
@@ -38,8 +39,14 @@ final class Stage {
     }
 
     Stage(long seed, int servers, Settings settings) {
+        this(seed, servers, settings, _ -> {});
+    }
+
+    /** {@code equip} is given each machine before it first starts. */
+    Stage(long seed, int servers, Settings settings, Consumer<Machine> equip) {
         world = new World(seed, null);
         cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
+        cluster.equip(equip);
         cluster.startServers(servers);
         rest();
         client = cluster.addClient(options -> options.withPageBytes(200));

@@ -92,7 +92,11 @@ final class DropRun {
         if (home.isOvertaken(drop)) {
             overtaken = true;
             report();
-            cut(others);
+            if (home.mayOnlyAsk()) {
+                cut(others);
+            } else {
+                ended = true;
+            }
         } else {
             atHome(DropStep.Kind.CUT, () -> cut(others), () -> cutFirst(others));
         }

@@ -27,6 +27,11 @@ record LayerHome(Services services, Replica replica, Leadership leader, String l
                 && replica.span().contains(LayerNames.homeKey(layer));
     }
 
+    /** Whether no server would take a question about a cut for an order to make one. */
+    boolean mayOnlyAsk() {
+        return services.version().current() >= RENEWS_CUTS;
+    }
+
     /** A new drop, which none has overtaken yet. */
     Drop name() {
         return Drop.newBuilder()
