@@ -15,15 +15,15 @@ took them ahead. When one was refused, the client began again under a new id, wh
 
 ## Fix
 
-- A client keeps its id once a write has ended in doubt, and while any is in progress. Each stamp is above all of its item that have taken effect or yet may.
+- A client lists the items whose last write ended in doubt. Each keeps that id, with a higher stamp, until one of its writes is saved.
 - A stamp follows the last reading of the server that it is sent to, which has always just been heard. So neither a fast clock nor one stray reply takes stamps ahead.
 
-Keeping one rising stamp for all items was the first plan. But the servers' clock can go back when they all restart, and one write in doubt would then have held up every write of a gateway.
-So stamps in doubt are kept by the item's hash, in 1,024 buckets, and refused ones are given back.
+The first fix never changed the id once any write had been in doubt. A model that tried to break it restored the cluster from snapshots, which took the servers' clock back, and that client could write nothing.
 
 ## Cost
 
-8 KB for each thread of a client. If the servers' clock falls behind a write in doubt, one item in 1,024 is refused to that client until it has caught up. No server changes.
+Each thread of a client lists up to 16,384 items. If it must forget one, or loses its writes to a throw, it keeps its id for 20 minutes, by when TCP has given up on the request.
+If the servers' clock falls behind a write in doubt, that item is refused to that client until it has caught up. No server changes.
 
 ## Test
 

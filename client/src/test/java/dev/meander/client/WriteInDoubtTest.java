@@ -37,6 +37,7 @@ class WriteInDoubtTest {
     @Test
     void otherItemsGoBackToTheServersClock() {
         doubt("x");
+        cluster.loop.await(client.write(put("y")));
         cluster.clockJumpMicros = -600 * SECOND_MICROS;
         leader.refuse(WRITE, Code.STALE_STAMP, 1);
 

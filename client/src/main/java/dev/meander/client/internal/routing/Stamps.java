@@ -2,99 +2,98 @@ package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Names this client's writes, so that a home can tell a retry from a new write, and a late write from the last. A name is
- * a random client id and a stamp. Stamps follow the version clock of the server that is asked, in microseconds.
+ * a random client id and a stamp. Under one id the stamps only rise, and they follow the version clock of the server that
+ * is asked, in microseconds.
  *
- * <p>A home refuses a write only for a higher stamp of the <em>same id</em> and item. So each stamp is above all of its
- * item that have taken effect or yet may, and the id never changes once a write may be under way unseen. If that keeps
- * a stamp ahead of the servers' clock, its write waits.
+ * <p>A home refuses a late write only for a higher stamp of the <em>same id</em> and item. So an item whose last write
+ * ended in doubt keeps that write's id until a later one is saved, whatever id the others have by then.
  */
 public final class Stamps {
-    private static final int DOUBT_BUCKETS = 1024;
+    private static final int MAX_DOUBTS = 16_384;
+
+    /** By then TCP has given up on a request. */
+    private static final long IN_NETWORK_NANOS = 20 * 60 * 1_000_000_000L;
+
+    private record Doubt(long client, long stamp, long nanos) {}
 
     private final Loop loop;
+
+    /** Oldest first. */
+    private final Map<ItemName, Doubt> doubts = new LinkedHashMap<>();
+
     private long client;
     private long last;
 
-    /** The highest stamp that a home has a receipt for. */
-    private long answered;
-
-    /** By the hash of the item: the highest stamp of a write that has ended in doubt. It holds up few other items. */
-    private final long[] doubts = new long[DOUBT_BUCKETS];
-
-    private boolean doubted;
-
-    /** How many stamps belong to writes in progress, and a stamp that none of them is above. */
-    private int open;
-
-    private long highestOpen;
+    /** Until then the id stays, for the sake of writes in doubt that are not on the list. */
+    private long keptUntilNanos = Long.MIN_VALUE;
 
     public Stamps(Loop loop) {
         this.loop = loop;
     }
 
-    /** The id that goes with the next stamp. */
-    public long client() {
+    /** The id that goes with the item's next stamp. */
+    public long client(ItemName name) {
         if (client == 0) {
             client = loop.random().nextLong(1, Long.MAX_VALUE);
         }
-        return client;
+        Doubt doubt = doubts.isEmpty() ? null : doubts.get(name);
+        return doubt == null ? client : doubt.client;
     }
 
-    /** For a write to a server that has been heard lately. One of the next four methods must follow. */
+    /** For a write to a server that has been heard lately. */
     public long next(ItemName name, Peer server) {
-        last = Math.max(Math.max(last, answered) + 1, clockOf(server));
-        long stamp = Math.max(last, doubts[bucket(name)] + 1);
-        highestOpen = open++ == 0 ? stamp : Math.max(highestOpen, stamp);
+        Doubt doubt = doubts.isEmpty() ? null : doubts.get(name);
+        if (doubt == null) {
+            last = Math.max(last + 1, clockOf(server));
+            return last;
+        }
+        long stamp = Math.max(doubt.stamp + 1, clockOf(server));
+        if (doubt.client == client) {
+            stamp = Math.max(stamp, last + 1);
+            last = stamp;
+        }
+        doubts.put(name, new Doubt(doubt.client, stamp, doubt.nanos));
         return stamp;
     }
 
-    /** The write's home has decided it. */
-    public void answered(long stamp) {
-        open--;
-        answered = Math.max(answered, stamp);
-    }
-
-    /** The write has ended, and may yet take effect. */
-    public void doubted(ItemName name, long stamp) {
-        open--;
-        doubted = true;
-        doubts[bucket(name)] = Math.max(doubts[bucket(name)], stamp);
-    }
-
-    /** The write has had no effect, and never will. */
-    public void unused() {
-        open--;
-    }
-
-    /** As {@link #unused}, since this server finds the stamp too far from its clock. If the stamps are ahead, they go back as far as they may. */
-    public void refused(long stamp, Peer server) {
-        unused();
-        if (stamp > clockOf(server)) {
-            last = 0;
-            if (answered > clockOf(server) && open == 0 && !doubted) {
-                client = 0;
-                answered = 0;
-            }
+    /** A write of the item is saved, so its home refuses the earlier ones. */
+    public void saved(ItemName name) {
+        if (!doubts.isEmpty()) {
+            doubts.remove(name);
         }
     }
 
-    /** All writes in progress have ended, and any may yet take effect. */
-    public void abandon() {
-        if (open > 0) {
-            doubted = true;
-            answered = Math.max(answered, highestOpen);
-            open = 0;
+    /** A write has ended, and may yet take effect. */
+    public void doubted(ItemName name, long itsClient, long stamp) {
+        doubts.remove(name);
+        doubts.put(name, new Doubt(itsClient, stamp, loop.nanos()));
+        if (doubts.size() > MAX_DOUBTS) {
+            Iterator<Doubt> oldest = doubts.values().iterator();
+            keptUntilNanos = Math.max(keptUntilNanos, oldest.next().nanos + IN_NETWORK_NANOS);
+            oldest.remove();
+        }
+    }
+
+    /** Writes of unknown items have ended, and may yet take effect. */
+    public void doubtAll() {
+        keptUntilNanos = loop.nanos() + IN_NETWORK_NANOS;
+    }
+
+    /** This server finds a stamp too far from its clock. If the stamps are ahead of that, they start again from it under a new id. */
+    public void refused(long stamp, Peer server) {
+        if (stamp > clockOf(server) && last > clockOf(server) && loop.nanos() >= keptUntilNanos) {
+            client = 0;
+            last = 0;
         }
     }
 
     private long clockOf(Peer server) {
         return loop.nanos() / 1000 + server.clockAheadMicros;
-    }
-
-    private static int bucket(ItemName name) {
-        return (int) name.hash() & (DOUBT_BUCKETS - 1);
     }
 }

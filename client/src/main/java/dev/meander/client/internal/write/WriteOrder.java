@@ -59,7 +59,9 @@ final class WriteOrder {
     }
 
     void abandon() {
-        stamps.abandon();
+        if (!lines.isEmpty()) {
+            stamps.doubtAll();
+        }
         giveBack(heldWrites, heldBytes);
         lines.clear();
     }
@@ -97,7 +99,7 @@ final class WriteOrder {
             return;
         }
         if (pending.stamp != 0) {
-            returnStamp(pending, outcome.error());
+            tellStamps(pending, outcome.error());
         }
         pending.done = true;
         long bytes = pending.bytes();
@@ -113,14 +115,12 @@ final class WriteOrder {
         pending.report(outcome);
     }
 
-    private void returnStamp(PendingWrite pending, @Nullable MeanderException error) {
+    private void tellStamps(PendingWrite pending, @Nullable MeanderException error) {
         ErrorCode code = error == null ? null : error.code();
         if (code == ErrorCode.OUTCOME_UNKNOWN) {
-            stamps.doubted(pending.write.name, pending.stamp);
-        } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED || code == ErrorCode.UNAUTHORIZED) {
-            stamps.unused();
-        } else {
-            stamps.answered(pending.stamp);
+            stamps.doubted(pending.write.name, pending.client, pending.stamp);
+        } else if (code == null) {
+            stamps.saved(pending.write.name);
         }
     }
 

@@ -70,7 +70,7 @@ final class WriteSender {
             return false;
         }
         if (pending.stamp == 0) {
-            pending.client = cluster.peers.stamps.client();
+            pending.client = cluster.peers.stamps.client(pending.write.name);
             pending.stamp = cluster.peers.stamps.next(pending.write.name, peer);
         }
         if (outbox.writes.isEmpty()) {
