@@ -14,11 +14,14 @@ Expiry went by the wall clocks alone. A server took bounds that contradicted its
 
 ## Fix
 
-Each report now also carries the time that its server has kept on its monotonic clock. When the wall clocks' time is over a second ahead of what most servers have kept, the control range logs
+Each report now also carries the time that its server has kept on its monotonic clock. When the wall clocks' time is over a second from what most servers have kept, the control range logs
 the difference as their lead, and tells no time until it has. Items expire by the wall clocks less that lead (`Leaps`). Users see only time left, so nothing else shows it.
 
 Holding deletes back for as long as the leap would have made all items late, and longer-lived ones still early, and a restart would have forgotten it.
 The leader's own monotonic clock alone would not do: one paused machine would set the whole cluster's time back.
+
+At first only leaps ahead went into the lead. A model that tried to break the fix set the clocks back for 5 s: the time followed them, took their correction for a leap, and stayed an hour
+behind. Now both directions do. After a start of most servers the time is no later than the wall clocks say, and no earlier than when it was last logged, which is every 5 minutes.
 
 **What cannot be fixed:** if most servers start anew with their wall clocks ahead, nothing tells that from a cluster that was down for so long, whose items must go. All that they saved, and every message, is the same in both cases.
 

@@ -86,6 +86,47 @@ class ExpiryScenarioTest {
     }
 
     @Test
+    void clocksThatGoBackAndAreSetRightMakeItNeitherEarlyNorLate() {
+        Stage stage = new Stage(1, 3, Map.of());
+        long began = stage.world.now();
+        write(stage, 0, null, 40);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY));
+        stage.world.runFor(5 * SECONDS);
+        long later = stage.world.now();
+        write(stage, 1, null, 20);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY));
+
+        assertGoes(stage, 1, later + 20 * SECONDS);
+        assertGoes(stage, 0, began + 40 * SECONDS);
+    }
+
+    @Test
+    void norDoClocksThatWentBackAndAreSetRightWhileTheClusterIsDown() {
+        Stage stage = new Stage(1, 3, Map.of());
+        long began = stage.world.now();
+        write(stage, 0, null, 40);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY));
+        stage.world.runFor(5 * SECONDS);
+        restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY)));
+
+        assertGoes(stage, 0, began + 40 * SECONDS);
+    }
+
+    @Test
+    void aStartWithClocksThatAreBehindSetsTheTimeBackByMinutesAtMost() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.world.runFor(330 * SECONDS);
+        write(stage, 0, null, 20);
+        restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY)));
+        stage.world.runFor(5 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY));
+        stage.world.runFor(5 * SECONDS);
+        assertThat(items(stage)).hasSize(1);
+        stage.world.runFor(100 * SECONDS);
+        assertThat(items(stage)).isEmpty();
+    }
+
+    @Test
     void aLeapThatIsUndoneWhileTheClusterIsDownDoesNotStopTheTime() {
         Stage stage = new Stage(1, 3, Map.of());
         write(stage, 0, null, 20);

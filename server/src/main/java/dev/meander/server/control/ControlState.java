@@ -76,7 +76,7 @@ public final class ControlState implements RangeState {
     public RangeMeta meta() {
         RangeMeta.Builder meta =
                 RangeMeta.newBuilder().addAllRoster(roster.values()).setExpected(expected);
-        return (clockLead.getLeadMs() == 0 ? meta : meta.setClockLead(clockLead)).build();
+        return (clockLead.getTimeMs() == 0 ? meta : meta.setClockLead(clockLead)).build();
     }
 
     @Override
