@@ -15,7 +15,7 @@ The number only rises and only permits, so it needs no consensus: the control ra
 raises its own. A crash that forgets the rise is harmless, as nothing new is then on that disk. `upgrade` returns when every server reports a checkpoint with it.
 
 The leader uses only reports made after the request. With the last known ones, a server that had just been stopped in order to go back would
-have counted as new. A report that is long on its way can still do that; the old build then stops at its first message.
+have counted as new. So a report counts only if it names an answer that the leader gave after the request.
 
 The switch is the operator's and not automatic, since it ends the way back.
 

@@ -122,6 +122,27 @@ class UpgradeScenarioTest {
     }
 
     @Test
+    void aReportThatWasMadeBeforeTheRequestCountsForNothingHoweverLateItComes() {
+        formAndRoll();
+        Machine going = cluster.machines.stream()
+                .filter(machine -> !machine.host().leadsControl())
+                .findFirst()
+                .orElseThrow();
+        Runnable deliver = cluster.network.cut(
+                List.of(going.computer),
+                cluster.machines.stream().map(machine -> machine.computer).toList());
+        world.runFor(600 * MILLIS);
+        // Its last report is on its way, and it makes no other.
+        going.pause();
+        CompletableFuture<ControlReply> first = client.client.control(Rollout.UPGRADE);
+        cluster.await("the first reply", 11, first::isDone);
+        deliver.run();
+
+        assertThat(upgrade()).contains("not known what release these servers run");
+        assertThat(status().getClusterVersion()).isEqualTo(OLD.newest());
+    }
+
+    @Test
     void afterTheSwitchEveryFolderRefusesTheOldBuildThoughAllLostPowerAtOnce() {
         formAndRoll();
         upgrade();

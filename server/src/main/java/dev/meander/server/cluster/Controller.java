@@ -127,7 +127,9 @@ final class Controller {
             return failed(Failure.Code.CONFLICT, report.getServer().getName() + " runs at another address");
         }
         roster.heard(report);
-        if (report.hasTime() && report.getTimeEpoch() == epoch) {
+        boolean timed = report.hasTime() && report.getTimeEpoch() == epoch;
+        upgrade.heard(report, timed);
+        if (timed) {
             clocks.heard(report);
         }
         ReportReply.Builder reply = ReportReply.newBuilder()

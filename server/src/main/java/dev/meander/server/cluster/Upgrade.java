@@ -6,8 +6,11 @@ import static dev.meander.server.cluster.Replies.failed;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Report;
 import dev.meander.wire.UpgradeReply;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Raises the cluster version, on the control range's leader. The operator repeats the request until it is done. */
@@ -20,9 +23,18 @@ final class Upgrade {
 
     private long lapsesNanos;
 
+    /** By node: its last report was made after this instant, since it names the answer that was given then. */
+    private final Map<Long, Long> madeAfterNanos = new HashMap<>();
+
     Upgrade(Host host, Roster roster) {
         this.host = host;
         this.roster = roster;
+    }
+
+    /** {@code ofThisLeader}: whether the report's last answer was this leader's. */
+    void heard(Report report, boolean ofThisLeader) {
+        madeAfterNanos.put(
+                report.getServer().getId(), ofThisLeader ? report.getTime().getLeaderNanos() : Long.MIN_VALUE);
     }
 
     Message answer() {
@@ -31,10 +43,12 @@ final class Upgrade {
         askedNanos = now < lapsesNanos ? askedNanos : now;
         lapsesNanos = now + silence;
         List<Roster.Heard> servers = roster.lastHeard();
-        // An earlier report may be from a process that has since been replaced by one of an older release.
-        List<String> unheard = names(servers, server -> server.nanos() <= askedNanos);
+        // A report that was made earlier, whenever it came, may be from a process that one of an older release has
+        // replaced.
+        List<String> unheard = names(
+                servers, server -> madeAfterNanos.getOrDefault(server.server().getId(), Long.MIN_VALUE) <= askedNanos);
         if (!unheard.isEmpty()) {
-            return now - askedNanos < silence
+            return now - askedNanos < silence + Timing.report(host.map())
                     ? progress(false)
                     : refusal("it is not known what release these servers run: " + Problems.some(unheard)
                             + ". Start them, or drain them");
@@ -55,7 +69,7 @@ final class Upgrade {
                 .allMatch(server -> server.setup().getSaved() >= host.version().current());
         if (done) {
             lapsesNanos = 0;
-        } else if (now - askedNanos > silence) {
+        } else if (now - askedNanos > silence + Timing.report(host.map())) {
             // So that a server which stops now is named, and not waited for without end.
             askedNanos = now;
         }
