@@ -16,6 +16,9 @@ public final class Circle implements Vicinity {
     /** Up to here a chord is within a metre of its arc. */
     private static final double SERIES_METERS = 100_000;
 
+    /** So many levels down, a cell's bounding cap adds little to its size. */
+    private static final int REFINEMENTS = 3;
+
     private static final double SIXTH = 1.0 / 6;
     private static final double TWELFTH = 1.0 / 12;
 
@@ -133,6 +136,11 @@ public final class Circle implements Vicinity {
         return meters - slack(meters);
     }
 
+    /** True only if every position of the span's keys is inside, and none on the edge. */
+    public boolean surrounds(Span span) {
+        return !LeafRun.of(span).anyCell(cell -> maxDistance(cell) >= radiusMeters, REFINEMENTS);
+    }
+
     /** A radius that certainly keeps a circle about this centre inside the span. Cheap and not tight; may be 0. */
     public double clearanceMeters(Span span) {
         long leaf = cell();
@@ -152,6 +160,13 @@ public final class Circle implements Vicinity {
     private double minDistance(S2Cell cell) {
         double meters = CellDistance.toCell(centre, cell);
         return Math.max(0, meters - slack(meters));
+    }
+
+    /** By way of the cell's bounding cap. */
+    private double maxDistance(S2Cell cell) {
+        S2Cap bound = cell.getCapBound();
+        double meters = (centre.angle(bound.axis()) + bound.angle().radians()) * Geo.EARTH_RADIUS_METERS;
+        return meters + slack(meters);
     }
 
     /** Without a branch. */

@@ -25,6 +25,8 @@ class AreaTest {
             Circle circle = new Circle(centre.lat(), centre.lon(), meters);
             assertFinds(circle, rim);
             assertTrue(circle.minDistanceMeters(places.spanWith(places.key(rim))) <= meters, circle::toString);
+            assertFalse(i % 10 < 2 && circle.surrounds(places.spanWith(places.key(rim))), circle::toString);
+            assertFalse(i % 10 < 2 && circle.surrounds(Span.of(places.key(rim))), circle::toString);
             assertTrue(circle.minDistanceMeters(rim.lat(), rim.lon(), rim.lat(), rim.lon()) <= meters);
         }
     }

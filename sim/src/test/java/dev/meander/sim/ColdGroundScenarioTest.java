@@ -3,9 +3,13 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Answer;
+import dev.meander.client.Hit;
+import dev.meander.client.Search;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -14,6 +18,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +81,33 @@ class ColdGroundScenarioTest {
         // Reading all the ground takes hundreds of each.
         assertThat(count("block_reads") - reads).isLessThan(100);
         assertThat(count("pages_evicted") - evicted).isLessThan(100);
+    }
+
+    @Test
+    void aDeepPageDoesNotReadWhatWasOnEarlierOnes() {
+        Point centre = stage.town.whole().centre();
+        Search around = Search.circle(centre.lat(), centre.lon(), 100_000).withoutValues();
+        int before = ITEMS * 9 / 10;
+        List<Hit> all = search(around.sorted()).hits();
+        String cursor = search(around.nearest(before)).next().orElseThrow();
+        long reads = count("block_reads");
+
+        List<Hit> page = search(around.nearest(10).after(cursor)).hits();
+
+        assertThat(page)
+                .extracting(hit -> hit.item().id())
+                .isEqualTo(all.subList(before, before + 10).stream()
+                        .map(hit -> hit.item().id())
+                        .toList());
+        // Reading all that is nearer takes some 700.
+        assertThat(count("block_reads") - reads).isLessThan(250);
+    }
+
+    private Answer search(Search search) {
+        CompletableFuture<Answer> answer =
+                CompletableFuture.completedFuture(search).thenComposeAsync(reader.client::search, reader.loop);
+        stage.cluster.await("the answer", 30, answer::isDone);
+        return answer.join();
     }
 
     private void put(int number) {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,20 +35,24 @@ final class ColdPlan {
     private final Area area;
     private final @Nullable Circle centre;
     private final ToLongFunction<Span> storedBytes;
+    private final Predicate<Span> passed;
     private final @Nullable BiPredicate<GroundState, Span> mayHoldLayers;
     private final PriorityQueue<Piece> pieces =
             new PriorityQueue<>(Comparator.comparingDouble(Piece::meters).thenComparing(piece -> piece.keys.start()));
 
     /**
      * @param nearestFirst false for key order
+     * @param passed whether all items of some keys were on earlier pages
      * @param mayHoldLayers null if the search is of all layers
      */
     ColdPlan(
             Area area,
             boolean nearestFirst,
             ToLongFunction<Span> storedBytes,
+            Predicate<Span> passed,
             @Nullable BiPredicate<GroundState, Span> mayHoldLayers) {
         this.mayHoldLayers = mayHoldLayers;
+        this.passed = passed;
         this.area = area;
         this.centre = nearestFirst && area instanceof Vicinity near ? near.circle() : null;
         this.storedBytes = storedBytes;
@@ -98,7 +103,8 @@ final class ColdPlan {
             return;
         }
         double meters = centre == null ? 0 : centre.minDistanceMeters(keys);
-        if ((centre != null && area instanceof Circle) ? meters <= centre.radiusMeters() : area.meets(keys)) {
+        boolean met = (centre != null && area instanceof Circle) ? meters <= centre.radiusMeters() : area.meets(keys);
+        if (met && !passed.test(keys)) {
             pieces.add(new Piece(range, keys, meters));
         }
     }

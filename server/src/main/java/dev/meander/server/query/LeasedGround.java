@@ -3,10 +3,13 @@ package dev.meander.server.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.geo.Vicinity;
 import dev.meander.index.Ground;
+import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
@@ -38,6 +41,10 @@ final class LeasedGround implements Ground {
 
     private final boolean anywhere;
     private final List<Span> asked;
+
+    /** All that is inside this was on earlier pages. */
+    private final @Nullable Circle passed;
+
     private boolean metFurtherRange;
     private final List<String> layers;
     private @Nullable Predicate<Span> storedLayers;
@@ -45,7 +52,10 @@ final class LeasedGround implements Ground {
     private boolean metGap;
     private @Nullable Stop stop;
 
-    LeasedGround(Replicas replicas, QueryRequest request, HeldRanges ranges) {
+    LeasedGround(Replicas replicas, QueryRequest request, Area area, HeldRanges ranges) {
+        this.passed = area instanceof Vicinity near && !request.getAfter().isEmpty()
+                ? near.circle().withRadius(Bookmark.of(request.getAfter()).distanceMeters(near.circle()))
+                : null;
         this.replicas = replicas;
         this.ranges = ranges;
         this.layers = request.getLayersList();
@@ -86,7 +96,7 @@ final class LeasedGround implements Ground {
     @Override
     public boolean mayHold(Span absent, Area wanted) {
         if (layers.isEmpty()) {
-            return wanted.meets(absent);
+            return wanted.meets(absent) && !isPassed(absent);
         }
         ColdPlan plan = plan(wanted, false);
         plan.offer((GroundState) requireNonNull(replicas.owning(absent.start())).state(), absent);
@@ -95,7 +105,15 @@ final class LeasedGround implements Ground {
 
     private ColdPlan plan(Area area, boolean nearestFirst) {
         return new ColdPlan(
-                area, nearestFirst, replicas.guide()::bytesIn, layers.isEmpty() ? null : this::mayHoldLayers);
+                area,
+                nearestFirst,
+                replicas.guide()::bytesIn,
+                this::isPassed,
+                layers.isEmpty() ? null : this::mayHoldLayers);
+    }
+
+    private boolean isPassed(Span keys) {
+        return passed != null && passed.surrounds(keys);
     }
 
     private boolean mayHoldLayers(GroundState range, Span absent) {

@@ -198,7 +198,7 @@ public final class QueryService {
 
     private Message.@Nullable Builder search(
             QueryRequest request, Area area, HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait) {
-        LeasedGround ground = new LeasedGround(replicas, request, ranges);
+        LeasedGround ground = new LeasedGround(replicas, request, area, ranges);
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
         long endNanos = services.loop().nanos();
