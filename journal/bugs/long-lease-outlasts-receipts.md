@@ -18,6 +18,8 @@ It is held back for one failure's stall besides, which follows the settings.
 
 The first test passed without the fix: the planner had moved the home's lead off the server that it killed. It now breaks the client's link instead.
 
+On real processes with a lease of 60 s no write now ends in doubt, but 1,230 of 25,000 were still refused, as some waited for longer than one stall. The cause of that is not known.
+
 ## Cost
 
 While a change waits for its ground, its home keeps receipts for 4 s longer with the default settings.

@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.server.config.Setting;
 import dev.meander.wire.ClusterStatus.Problem;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
@@ -28,7 +31,7 @@ final class Notices {
         reported = servers.stream().filter(Roster.Heard::hasReported).toList();
     }
 
-    static List<Problem> of(List<Roster.Heard> servers, int clusterVersion) {
+    static List<Problem> of(List<Roster.Heard> servers, int clusterVersion, ClusterMap map) {
         Notices found = new Notices(servers);
         found.addCatchingUp();
         found.addIfDiffering("Servers run different releases", Setup::getRelease, "Finish the upgrade, or go back.");
@@ -39,6 +42,7 @@ final class Notices {
                     "Run `meander upgrade` once you are sure of this release. There is no way back from that."));
         }
         found.addSettings();
+        found.addRetention(map);
         found.addSingleZone(servers);
         return found.notices;
     }
@@ -65,6 +69,31 @@ final class Notices {
                     setup -> setup.containsSettings(key) ? Long.toString(setup.getSettingsOrThrow(key)) : "the default",
                     "Restart them, one at a time, with the same value.");
         }
+    }
+
+    /** Only once all servers have the same value. */
+    private void addRetention(ClusterMap map) {
+        Setting setting = Setting.RETENTION_MS;
+        List<Long> values = reported.stream()
+                .map(server -> server.setup().getSettingsOrDefault(setting.key, setting.byDefault))
+                .distinct()
+                .toList();
+        if (values.size() != 1) {
+            return;
+        }
+        long wanted = values.getFirst();
+        map.routes(Span.ALL).stream()
+                .mapToLong(route -> route.range().getRetentionMs())
+                .filter(millis -> millis != wanted)
+                .findFirst()
+                .ifPresent(
+                        millis -> notices.add(
+                                Problems.problem(
+                                        "The servers have " + setting.key + "=" + wanted + ", and some ranges have "
+                                                + millis + ".",
+                                        millis < wanted
+                                                ? "A range takes it up once one server has led it for that long, after `meander upgrade`."
+                                                : "It cannot be lowered. Restart the servers, one at a time, with the ranges' value.")));
     }
 
     private void addIfDiffering(String what, Function<Setup, String> property, String remedy) {

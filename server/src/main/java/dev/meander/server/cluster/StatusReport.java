@@ -5,6 +5,7 @@ import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -55,9 +56,9 @@ final class StatusReport {
                                 .setState("unknown")));
     }
 
-    void addSetups(List<Roster.Heard> heard, int clusterVersion) {
+    void addSetups(List<Roster.Heard> heard, int clusterVersion, ClusterMap map) {
         heard.forEach(server -> describe(server.server().getId(), server.setup(), server.catchingUp()));
-        status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion));
+        status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion, map));
     }
 
     private void describe(long node, Setup setup, boolean catchingUp) {

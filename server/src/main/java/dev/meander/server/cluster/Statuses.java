@@ -69,7 +69,7 @@ final class Statuses {
         heardNanos = host.loop().nanos() - quietMillis * Timing.MILLI;
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
-        report.addSetups(roster.lastHeard(), host.version().current());
+        report.addSetups(roster.lastHeard(), host.version().current(), host.map());
         Problems problems = new Problems(policy, servers, roster.detours(), roster.unconfirmed());
         Multiset<Long> quarantined = roster.rangesIn(DiskState::getQuarantinedList);
         Multiset<Long> sealed = roster.rangesIn(DiskState::getSealedList);

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
+    /** The cluster version from which ranges may differ in their retention. */
+    private static final int RAISES_RETENTION = 2;
+
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
@@ -321,7 +324,14 @@ public final class Leadership {
                 replica.state(),
                 nowNanos,
                 grantor.complete(),
-                services.map().failover().stallNanos());
+                services.map().failover().stallNanos(),
+                services.version().current() < RAISES_RETENTION
+                        ? 0
+                        : services.settings().nanos(Setting.RETENTION_MS));
+        int earned = retention.earnedMillis(nowNanos);
+        if (earned != 0 && isSteady() && !replica.isHeld()) {
+            take(Step.redescribe(replica.descriptor().toBuilder().setRetentionMs(earned)));
+        }
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);

@@ -4,7 +4,11 @@ import dev.meander.server.base.Member;
 import java.util.ArrayDeque;
 import java.util.function.LongPredicate;
 
-/** Has a range forget its notes or receipts, once this leader has itself seen them complete for the retention time. */
+/**
+ * Has a range forget its notes or receipts, once this leader has itself seen them complete for the retention time.
+ * A leader may keep them for longer than the descriptor says. Once it has done so for that long, the descriptor may
+ * promise it. It never promises less than before, since a client's map may be old.
+ */
 final class Retention {
     private static final int SAMPLES_PER_RETENTION = 16;
 
@@ -20,6 +24,11 @@ final class Retention {
     private long markIndex;
     private long sampledNanos;
 
+    /** For how long this leader keeps them, and since when it has. */
+    private long keptNanos;
+
+    private long keptSinceNanos;
+
     /** {@code forget} proposes to forget up to a mark, and says whether it could. */
     Retention(Member replica, RangeState state, LongPredicate forget) {
         this.replica = replica;
@@ -27,8 +36,20 @@ final class Retention {
         this.forget = forget;
     }
 
+    /** The retention that the descriptor may now be raised to, or 0. */
+    int earnedMillis(long nowNanos) {
+        return keptNanos > replica.retentionNanos() && nowNanos - keptSinceNanos >= keptNanos
+                ? (int) (keptNanos / 1_000_000)
+                : 0;
+    }
+
     @SuppressWarnings("ReferenceEquality") // the very same state
-    void tick(RangeState current, long nowNanos, long complete, long stallNanos) {
+    void tick(RangeState current, long nowNanos, long complete, long stallNanos, long wantedNanos) {
+        long keep = Math.max(wantedNanos, replica.retentionNanos());
+        if (keep != keptNanos || state != current) {
+            keptNanos = keep;
+            keptSinceNanos = nowNanos;
+        }
         if (state != current) {
             // A merge has brought in notes whose numbers were counted elsewhere.
             state = current;
@@ -42,13 +63,13 @@ final class Retention {
         }
         if (markIndex == 0
                 && state.unforgottenMark(stallNanos) > mark
-                && nowNanos - sampledNanos >= replica.retentionNanos() / SAMPLES_PER_RETENTION) {
+                && nowNanos - sampledNanos >= keptNanos / SAMPLES_PER_RETENTION) {
             mark = state.unforgottenMark(stallNanos);
             markIndex = replica.applied();
             sampledNanos = nowNanos;
         }
         Sample oldest = samples.peek();
-        if (oldest != null && nowNanos - oldest.completeNanos >= replica.retentionNanos() && forget.test(oldest.mark)) {
+        if (oldest != null && nowNanos - oldest.completeNanos >= keptNanos && forget.test(oldest.mark)) {
             samples.remove();
         }
     }

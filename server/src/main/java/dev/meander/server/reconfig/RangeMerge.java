@@ -52,7 +52,7 @@ public final class RangeMerge {
 
     private RangeMerge() {}
 
-    /** Logs the intent, if the two are steady neighbours on the same servers. */
+    /** Logs the intent, if the two are steady neighbours on the same servers, and keep their notes equally long. */
     public static Step begin(RangeDescriptor left, RangeDescriptor right) {
         boolean fits = RangeKind.of(left) == RangeKind.GROUND
                 && RangeKind.of(right) == RangeKind.GROUND
@@ -61,6 +61,7 @@ public final class RangeMerge {
                 && Reconfiguration.isSteady(right)
                 && left.getHeldBy() == 0
                 && right.getHeldBy() == 0
+                && left.getRetentionMs() == right.getRetentionMs()
                 && nodes(right).equals(nodes(left));
         MergeIntent.Builder intent =
                 MergeIntent.newBuilder().setRight(right.getId()).setRightGeneration(right.getGeneration());
