@@ -35,7 +35,7 @@ final class LogTail {
         Durable.replace(file, sectors);
     }
 
-    /** Its folder must be synced before the log goes on. */
+    /** If a loss of power brings it back, it holds only what the log has for good. */
     void discard() throws IOException {
         byPosition.clear();
         Files.deleteIfExists(file);

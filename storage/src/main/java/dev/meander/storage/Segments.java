@@ -101,6 +101,7 @@ final class Segments implements AutoCloseable {
         }
         long end = Sector.wholePages(contents.end() * Sector.BYTES) / Sector.BYTES;
         space.retryWhileFull(() -> {
+            // This syncs the segments' names too.
             tail.keep(pages.array());
             extendTo(end);
         });
@@ -120,7 +121,6 @@ final class Segments implements AutoCloseable {
             sync();
         }
         tail.discard();
-        Durable.directory(dir);
         cached = ByteBuffer.allocate(0);
         cachedNumber = -1;
         return end;
