@@ -16,10 +16,13 @@ The default name was the address, and a folder may not change its name.
 
 Without `--name` a server keeps the name that its folder has. With a wrong one, the message says to give the right one.
 
+A model testing this fix found that an empty disk then asked for the name of a server that had moved away from its address. The roster now gives it the name of whoever was last at that address,
+or else a new one.
+
 ## Cost
 
 None.
 
 ## Test
 
-`MembershipScenarioTest.serversThatAreGivenNoNameKeepTheirOwnAtNewAddresses`.
+`MembershipScenarioTest.serversThatAreGivenNoNameKeepTheirOwnAtNewAddresses`, and `aNewDiskThatIsGivenNoNameDoesNotTakeThatOfAServerWhichHasMovedAway`.

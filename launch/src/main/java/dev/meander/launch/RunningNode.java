@@ -57,6 +57,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     private @Nullable String damage;
     private @Nullable StallWatch watch;
     private SetAside setAside = SetAside.NONE;
+    private volatile String name = "";
     private volatile @Nullable Node node;
     private @Nullable PeerProbe probe;
 
@@ -92,6 +93,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                             fresh.foundIfAlone();
                         }
                         probe = new PeerProbe(fresh.host(), runtime);
+                        name = fresh.host().self().getName();
                         node = fresh;
                     },
                     runtime);
@@ -131,7 +133,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
 
     /** Once it has started. */
     String name() {
-        return requireNonNull(node).host().self().getName();
+        return name;
     }
 
     boolean isStarted() {

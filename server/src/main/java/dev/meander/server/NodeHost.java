@@ -39,7 +39,6 @@ final class NodeHost implements Host {
     private final Relay relay;
     private final Node.Owner owner;
     private final CatchUp catchUp;
-    private final String name;
     private long savedCluster;
 
     NodeHost(
@@ -57,8 +56,6 @@ final class NodeHost implements Host {
         this.owner = owner;
         this.catchUp = new CatchUp(services, replicas);
         this.savedCluster = replicas.persistence().cluster();
-        Server listed = services.map().server(services.node());
-        this.name = !config.name().isEmpty() ? config.name() : listed == null ? config.advertise() : listed.getName();
     }
 
     /** 0 until its cluster is on the disk. */
@@ -95,10 +92,15 @@ final class NodeHost implements Host {
     public Server self() {
         return Server.newBuilder()
                 .setId(services.node())
-                .setName(name)
+                .setName(config.name().isEmpty() ? defaultName() : config.name())
                 .setZone(config.zone())
                 .setAddress(config.advertise())
                 .build();
+    }
+
+    private String defaultName() {
+        Server listed = services.map().server(services.node());
+        return listed == null ? config.advertise() : listed.getName();
     }
 
     @Override

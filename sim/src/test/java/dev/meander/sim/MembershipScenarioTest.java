@@ -78,6 +78,26 @@ class MembershipScenarioTest extends Servers {
     }
 
     @Test
+    void aNewDiskThatIsGivenNoNameDoesNotTakeThatOfAServerWhichHasMovedAway() {
+        List<Started> ours = IntStream.range(0, 3)
+                .mapToObj(i -> new Started().start("", "z" + i, "a" + i, seeds("a"), i == 0))
+                .toList();
+        awaitSettled(ours.getFirst(), 3);
+        ours.subList(1, 3).forEach(Started::stop);
+        ours.get(1).start("", "z1", "a2", seeds("a"), false);
+        ours.get(2).start("", "z2", "a1", seeds("a"), false);
+        world.runFor(30 * SECONDS);
+        awaitSettled(ours.getFirst(), 3);
+
+        ours.get(2).stop();
+        Started fresh = new Started().start("", "z2", "a1", seeds("a"), false);
+        world.runFor(30 * SECONDS);
+        assertThat(fresh.refusal).isEmpty();
+        assertThat(fresh.node.host().self().getName()).isEqualTo("a2:7000");
+        awaitSettled(ours.getFirst(), 3);
+    }
+
+    @Test
     void aSecondServerOfOneNameIsRefused() {
         List<Started> ours = cluster("a", 3);
         Started twin = new Started().start("n1", "z1", "twin", seeds("a"), false);

@@ -335,7 +335,8 @@ final class Roster {
      * replaced first. It stays a member of its ranges, since it may be a sound volume that was not mounted. False if
      * the holder may still be running, or another disk is being given the name.
      */
-    boolean admit(Server server) {
+    boolean admit(Server asking) {
+        Server server = asking.toBuilder().setName(nameFor(asking)).build();
         long now = host.loop().nanos();
         Proposal claim = claims.get(server.getName());
         if (claim != null && claim.server.getId() != server.getId() && isPending(claim)) {
@@ -358,6 +359,28 @@ final class Roster {
         }
         propose(holder.toBuilder().setState(Server.State.REPLACED));
         return true;
+    }
+
+    /**
+     * A server that is given no name asks for its address, which may be the name of one that has moved away. It is then
+     * the successor of whoever was last at that address, or of nobody.
+     */
+    private String nameFor(Server server) {
+        String address = server.getAddress();
+        Server namesake = named(server.getName());
+        if (!server.getName().equals(address)
+                || members.containsKey(server.getId())
+                || namesake == null
+                || namesake.getAddress().equals(address)) {
+            return server.getName();
+        }
+        return inOrder.reversed().stream()
+                .map(member -> member.server)
+                .filter(old ->
+                        old.getState() != Server.State.GONE && old.getAddress().equals(address))
+                .map(Server::getName)
+                .findFirst()
+                .orElse(address + "-" + Long.toHexString(server.getId()));
     }
 
     /** Whoever drained the name may be about to switch the machine off, whichever disk it has now. */
