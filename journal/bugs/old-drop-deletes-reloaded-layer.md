@@ -23,6 +23,8 @@ The home that owns the layer's key now logs each drop's cut before any other hom
 - A drop is reported as done only when that home has cleared every drop named before its own cut. All their cuts are made by then, and each home refuses a late copy as a repeat.
 - A drop that has no cut there, when another has had one since its naming, never begins. A caller that still waits gets a new name, which 0.3.0's clients follow too.
 
+The new name keeps its place for a second, during which no later drop is reported as done. Without that, a model testing the fix starved a client 100 ms away by dropping the layer in a loop from nearby.
+
 Neither needs a new cluster version. The fix at first had an overtaken drop ask the homes about cuts that it might have left. A model reading it saw that a
 server of 0.3.0 takes that question for an order, so it is now put only from version 2 on.
 

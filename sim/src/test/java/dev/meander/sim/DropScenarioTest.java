@@ -170,6 +170,22 @@ class DropScenarioTest {
     }
 
     @Test
+    void aDistantCallerIsNotOvertakenForEverByANearOne() {
+        Stage stage = new Stage(1, 3, Map.of());
+        SimClient distant = stage.cluster.addClient(options -> options);
+        stage.cluster.network.lag(distant.computer, 100 * MILLIS);
+        CompletableFuture<Long> drop = begin(distant, client -> client.dropLayer("bikes"));
+        long began = stage.world.now();
+
+        while (!drop.isDone()) {
+            call(stage, client -> client.dropLayer("bikes")).join();
+        }
+
+        assertThat(drop).isCompleted();
+        assertThat(stage.world.now() - began).isLessThan(3 * World.SECONDS);
+    }
+
+    @Test
     void aCallerThatStillWaitsForAnOvertakenDropGetsADropOfItsOwn() {
         Stage stage = withDistantHome(1);
         SimClient patient = stage.cluster.addClient(options -> options);

@@ -223,7 +223,7 @@ final class DropRun {
     private Message.Builder progress() {
         if (overtaken) {
             // Only a caller that still waits goes on under the new name.
-            return Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(home.name()));
+            return Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(home.nameAgain()));
         }
         if (done && !homes(false).isEmpty()) {
             return Wire.failed(Failure.Code.CONFLICT, "it took longer to reach a home than notes.retention-ms");

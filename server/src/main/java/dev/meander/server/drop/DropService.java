@@ -30,6 +30,7 @@ public final class DropService {
     private final Replicas replicas;
     private final DropSteps steps;
     private final OwnerCalls calls;
+    private final Reservations reservations;
     private final Map<Drop, DropRun> runs = new LinkedHashMap<>();
     private long remindedNanos;
     private int reminders;
@@ -40,6 +41,7 @@ public final class DropService {
         this.replicas = replicas;
         this.steps = new DropSteps(services, replicas, logDone);
         this.calls = new OwnerCalls(services, this::handle);
+        this.reservations = new Reservations(services.loop());
         this.remindedNanos = services.loop().nanos();
     }
 
@@ -61,7 +63,7 @@ public final class DropService {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
             return;
         }
-        LayerHome own = new LayerHome(services, home, leader, drop.getLayer());
+        LayerHome own = new LayerHome(services, home, leader, reservations, drop.getLayer());
         if (drop.getStamp() == 0) {
             reply.accept(
                     Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(own.name())));

@@ -15,7 +15,7 @@ import dev.meander.wire.Failure;
 import java.util.function.Consumer;
 
 /** The home that owns a layer's key, for one term of this server's lead. Its log puts the layer's drops in order. */
-record LayerHome(Services services, Replica replica, Leadership leader, String layer) {
+record LayerHome(Services services, Replica replica, Leadership leader, Reservations reservations, String layer) {
     /** The cluster version that has {@code DropStep.first} and {@code DropStep.since}. */
     private static final int RENEWS_CUTS = 2;
 
@@ -41,35 +41,51 @@ record LayerHome(Services services, Replica replica, Leadership leader, String l
                 .build();
     }
 
+    /** For a caller whose drop was overtaken. */
+    Drop nameAgain() {
+        Drop drop = name();
+        reservations.reserve(drop, leader);
+        return drop;
+    }
+
     /** No client may take the versions ahead of the clock. */
     boolean admits(Drop drop) {
         return services.clock().admitsStamp(drop.getStamp()) || drop.getStamp() <= state().lastCut(layer) + 1;
     }
 
-    /** Whether the drop has not begun, and another has since it was named. That one may have ended, so this must never begin. */
+    /** Whether the drop has not begun, and another has since it was named. That one may have ended, so this must never begin, unless it has kept its place. If not overtaken, its cut must be logged at once. */
     boolean isOvertaken(Drop drop) {
-        return state().wouldCut(drop) && state().lastCut(layer) >= drop.getStamp();
+        return !reservations.take(drop, leader) && state().wouldCut(drop) && state().lastCut(layer) >= drop.getStamp();
     }
 
     /** Whether some drop of the layer that was named by this version may yet make a cut. */
     boolean isCutting(long namedBy) {
-        return state().unfinishedDrops().anyMatch(drop -> drop.getLayer().equals(layer) && drop.getStamp() <= namedBy);
+        return reservations.hasAny(layer, namedBy, leader)
+                || state().unfinishedDrops()
+                        .anyMatch(drop -> drop.getLayer().equals(layer) && drop.getStamp() <= namedBy);
     }
 
     /** Logs the step here. Even a repeat is logged, so the reply is of a moment after this call. */
     void log(DropStep.Builder step, Consumer<DropStepReply> taken, Consumer<Failure> failed) {
         Failure obstacle = leader.obstacle();
         if (obstacle != null) {
+            reservations.release(step.getDrop());
             failed.accept(obstacle);
             return;
         }
         step.setClock(services.clock().now())
                 .setFirst(step.getKind() == DropStep.Kind.CUT
                         && services.version().current() >= RENEWS_CUTS);
-        Runnable lost = () -> failed.accept(replica.notLeader());
+        Runnable lost = () -> {
+            reservations.release(step.getDrop());
+            failed.accept(replica.notLeader());
+        };
         if (!leader.propose(
                 Command.newBuilder().setDrop(step).build(),
-                result -> taken.accept((DropStepReply) requireNonNull(result)),
+                result -> {
+                    reservations.release(step.getDrop());
+                    taken.accept((DropStepReply) requireNonNull(result));
+                },
                 lost)) {
             lost.run();
         }

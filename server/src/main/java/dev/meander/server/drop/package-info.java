@@ -23,7 +23,8 @@
  * <ul>
  *   <li><b>No earlier drop outlives a later one.</b> A drop is reported as done only when the first home has cleared
  *       every drop that was named before its own cut there, and so all their cuts are made. One that was named, but
- *       has no cut there yet, never gets one: its caller, if there still is one, is given a new name.
+ *       has no cut there yet, never gets one: its caller, if there still is one, is given a new name, for which
+ *       later drops wait a moment ({@link dev.meander.server.drop.Reservations}).
  *   <li><b>A drop reaches every home, however late.</b> While the first home has not cleared, no home has, so none has
  *       forgotten its cut. A home that finds the drop too old gives its highest version. If the first home has still
  *       not cleared after that, the cut is asked for again <em>since</em> that version. Any cut of the drop is cleared
