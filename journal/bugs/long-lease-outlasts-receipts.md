@@ -18,7 +18,9 @@ It is held back for one failure's stall besides, which follows the settings.
 
 The first test passed without the fix: the planner had moved the home's lead off the server that it killed. It now breaks the client's link instead.
 
-On real processes with a lease of 60 s no write now ends in doubt, but 1,230 of 25,000 were still refused, as some waited for longer than one stall. The cause of that is not known.
+**Still open:** with a lease of 60 s, 1,230 of 25,000 writes on real processes were refused, since some ranges held writes for longer than one stall. In the simulator some of those
+also end in doubt; it shows with 20 s, and not with 6 s. A guess, not checked: a range that changes its leader during the wait begins it anew.
+`LongLeaseScenarioTest.norDoesItWithTheLongestLeaseAndManyRanges` is its expected failure.
 
 ## Cost
 

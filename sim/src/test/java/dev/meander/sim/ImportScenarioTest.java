@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
@@ -13,6 +14,8 @@ import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.testkit.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,36 @@ class ImportScenarioTest {
         stage.world.runFor(10 * SECONDS);
         assertThat(count(stage, "ranges_loaded")).isEqualTo(before + shed);
         stage.finish();
+    }
+
+    /** The disk is slow, as a real one is while it reads every range at once. A minute later the same writes are all saved. */
+    @Test
+    void writesThatComeStraightAfterwardsAreTaken() {
+        Stage stage = laidOut(1);
+        for (int batch = 0; batch < BATCHES; batch++) {
+            insert(stage, batch);
+        }
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 600 * MILLIS);
+
+        long atOnce = failedMoves(stage);
+        stage.world.runFor(60 * SECONDS);
+
+        assertThat(failedMoves(stage)).isZero();
+        KnownIssue.shows(
+                "writes that failed",
+                () -> assertThat(atOnce).as("writes that failed").isZero());
+    }
+
+    private static long failedMoves(Stage stage) {
+        int moves = 3000;
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 0; i < moves; i++) {
+            stage.client.write(
+                    List.of(Edit.put(Stage.bike(i % (BATCHES * BATCH)), stage.town.place())), outcomes::addAll);
+            stage.world.runFor(2 * MILLIS);
+        }
+        stage.cluster.await("all writes", 30, () -> outcomes.size() == moves);
+        return outcomes.stream().filter(outcome -> !outcome.saved()).count();
     }
 
     @ParameterizedTest

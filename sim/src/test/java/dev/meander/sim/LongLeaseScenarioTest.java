@@ -12,6 +12,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,30 @@ class LongLeaseScenarioTest {
         assertThat(outcomes).hasSize(250).extracting(Outcome::error).containsOnlyNulls();
         victim.start();
         stage.finish();
+    }
+
+    @Test
+    void norDoesItWithTheLongestLeaseAndManyRanges() {
+        Stage stage = new Stage(2, 3, Map.of("lease.ms", "60000", "range.max-items", "50"));
+        stage.populate(300);
+        stage.rest();
+        SimClient writer = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(300)));
+        List<Outcome> outcomes = new ArrayList<>();
+        int writes = 3000;
+        for (int i = 0; i < writes; i++) {
+            if (i == 100) {
+                stage.cluster.running().getFirst().stop(true);
+            }
+            Edit put = Edit.put(bike(stage.world.random().nextInt(3000)), stage.town.place());
+            writer.write(List.of(put), outcomes::addAll);
+            stage.world.runFor(25 * MILLIS);
+        }
+        stage.cluster.await("all writes", 300, () -> outcomes.size() == writes);
+
+        long failed = outcomes.stream().filter(outcome -> !outcome.saved()).count();
+        KnownIssue.shows(
+                "writes that failed",
+                () -> assertThat(failed).as("writes that failed").isZero());
     }
 
     /** A retry waits behind its own first attempt, and must still find its receipt. */
