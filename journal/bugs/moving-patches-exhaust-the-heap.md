@@ -16,6 +16,10 @@ The same growth had three twins. The old ground's leader held the items until th
 round of applying held the results and changed rows of all ranges at once, and now leaves such entries to their ranges' own turns. And a change stayed in its
 home after its write had been answered as in doubt, and so had left the count of writes; pending changes now have a total too.
 
+At first a move was charged to both of its ranges throughout. A model testing the fix then found that items stuck on their way to a range without a majority held up
+all other patches out of their sound origin. A move is now charged only to the range that it waits for. Items over 4 KiB can still be held up, by eight or more such ranges at once,
+and smaller ones until each stuck item has been fetched once.
+
 The first scenario test passed without the fix: its two places lay in one range, and the planner had moved the homes.
 
 **Cost.** The batch takes about 35 s on four busy cores, so most of its patches end as `outcome_unknown` and take effect afterwards. Their size is not known

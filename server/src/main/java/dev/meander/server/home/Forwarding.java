@@ -21,11 +21,18 @@ import java.util.function.Consumer;
  * leads out of its range comes back as the whole item, whose size only the ground knows.
  *
  * <p>Such a step waits here until there is room for an item like the last ones. If what comes back does not fit after all,
- * it is dropped and the step waits again: its origin has changed nothing. The second half of the room is only for moves
- * between ranges that have little of it, so that a range in trouble leaves room for the others.
+ * it is dropped and the step waits again: its origin has changed nothing.
+ *
+ * <p>A move is charged to the range that it waits for: first its origin, and then its destination. The second half of the room
+ * is only for moves between ranges that have little of it, so that a range in trouble leaves room for the others. Should
+ * many such ranges fill it, small items have as much again.
  */
 final class Forwarding {
     private static final int LITTLE_ONE_IN = 16;
+    private static final int SMALL_BYTES = 4 << 10;
+
+    /** Room is kept this long for an item that its origin has yet to send. */
+    private static final int RESERVED_TICKS = 50;
 
     private final ClusterMap map;
     private final long maxBytes;
@@ -34,8 +41,9 @@ final class Forwarding {
     private final Set<Move> underWay = new LinkedHashSet<>();
     private final Map<Long, Long> bytesByRange = new HashMap<>();
     private long bytes;
+    private long ticks;
 
-    /** Follows the size of the items up at once, and down slowly. */
+    /** Follows the size of the items up at once, and down by halves. */
     private long usualBytes;
 
     Forwarding(ClusterMap map, long maxBytes, Consumer<Step> route) {
@@ -71,9 +79,9 @@ final class Forwarding {
         move.release();
         move.locate();
         move.itemBytes = next.getSerializedSize();
-        usualBytes = Math.max(move.itemBytes, usualBytes - usualBytes / 8);
-        if (move.itemBytes <= move.charged || move.fits()) {
-            move.charge();
+        usualBytes = Math.max(move.itemBytes, usualBytes / 2);
+        if (move.mayWaitFor(move.to)) {
+            move.charge(move.to, Long.MAX_VALUE);
             // It shares its bytes with the whole reply.
             Change own = Protos.parse(Change.parser(), next.toByteArray());
             route.accept(new Step(StepService.keyOf(own), own, move, step.beganNanos()));
@@ -84,7 +92,11 @@ final class Forwarding {
     }
 
     void tick() {
-        underWay.stream().filter(move -> !move.isWaiting()).toList().forEach(Move::release);
+        ticks++;
+        underWay.stream()
+                .filter(move -> !move.isWaiting() || ticks >= move.lastTick)
+                .toList()
+                .forEach(Move::release);
         List<Move> all = List.copyOf(waiting);
         waiting.clear();
         for (Move move : all) {
@@ -127,8 +139,10 @@ final class Forwarding {
         /** 0 until the origin has sent the item. */
         long itemBytes;
 
-        /** What it takes of the room while it is under way, or took when it last was. */
+        // While it is under way: what it takes of the room, in which range's name, and until when at most.
         long charged;
+        long chargedTo;
+        long lastTick;
 
         Move(Step patch) {
             this.patch = patch;
@@ -141,15 +155,21 @@ final class Forwarding {
         }
 
         boolean fits() {
-            return bytes < maxBytes / 2 || (bytes < maxBytes && hasLittle(from) && hasLittle(to));
+            return mayWaitFor(from) && mayWaitFor(to);
+        }
+
+        boolean mayWaitFor(long range) {
+            return bytes < maxBytes / 2 || (hasLittle(range) && bytes < (itemBytes <= SMALL_BYTES ? 2 : 1) * maxBytes);
         }
 
         void begin() {
-            charge();
+            charge(from, ticks + RESERVED_TICKS);
             route.accept(new Step(patch.key(), patch.change(), this, patch.beganNanos()));
         }
 
-        void charge() {
+        void charge(long range, long untilTick) {
+            chargedTo = range;
+            lastTick = untilTick;
             charged = itemBytes > 0
                     ? itemBytes
                     : Math.max(usualBytes, patch.change().getSerializedSize());
@@ -165,8 +185,7 @@ final class Forwarding {
 
         private void count(long more) {
             bytes += more;
-            add(from, more);
-            add(to, more);
+            add(chargedTo, more);
         }
 
         @Override

@@ -22,7 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Range n has the cells from 100 n on. */
+/** Range n has the cells from 100 n on. Items are large, but for those that go to range 1. */
 class ForwardingTest {
     private static final int ROOM = 1_000_000;
     private static final int ITEM_BYTES = 50_000;
@@ -38,7 +38,7 @@ class ForwardingTest {
 
     @BeforeEach
     void divideGround() {
-        for (int range = 1; range <= 4; range++) {
+        for (int range = 1; range <= 40; range++) {
             map.learn(RangeHint.newBuilder()
                     .setRange(RangeDescriptor.newBuilder()
                             .setId(range)
@@ -66,12 +66,60 @@ class ForwardingTest {
         carried.clear();
 
         move(50, 3, 4);
+        runTicks(50);
+        assertThat(arrived).isEqualTo(50);
+    }
+
+    @Test
+    void itemsThatAreStuckOnTheirWayOutOfARangeHoldUpNoOthersThatLeaveIt() {
+        move(200, 1, 2);
+        answerOrigins();
+        carried.clear();
+
+        move(50, 1, 3);
+        runTicks(50);
+        assertThat(arrived).isEqualTo(50);
+    }
+
+    @Test
+    void smallItemsGoOnThoughManyRangesThatTakeNoneHaveFilledTheRoom() {
+        for (int stuck = 3; stuck <= 40; stuck++) {
+            move(20, 1, stuck);
+            answerOrigins();
+        }
+        // Each of the others is fetched once, which shows that it is large.
+        for (int tick = 0; tick < 500; tick++) {
+            forwarding.tick();
+            answerOrigins();
+        }
+        assertThat(carried).hasSizeBetween(ROOM / ITEM_BYTES - 1, ROOM / ITEM_BYTES + 1);
+        carried.clear();
+
+        move(50, 2, 1);
         for (int tick = 0; tick < 50; tick++) {
             forwarding.tick();
             answerOrigins();
+            carried.removeIf(step -> step.change().getCell() >= 300);
             arriveAll();
         }
         assertThat(arrived).isEqualTo(50);
+    }
+
+    @Test
+    void originsThatNeverAnswerGiveTheirRoomBack() {
+        move(1, 1, 2);
+        runTicks(1);
+        for (int stuck = 3; stuck <= 40; stuck++) {
+            move(2, stuck, 2);
+        }
+        for (int tick = 0; tick < 200; tick++) {
+            forwarding.tick();
+        }
+        atOrigin.clear();
+
+        move(50, 1, 2);
+        runTicks(50);
+        assertThat(arrived).isEqualTo(51);
     }
 
     @Test
@@ -108,13 +156,21 @@ class ForwardingTest {
         }
     }
 
+    private void runTicks(int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
+            forwarding.tick();
+            answerOrigins();
+            arriveAll();
+        }
+    }
+
     private void answerOrigins() {
         for (Step step = atOrigin.poll(); step != null; step = atOrigin.poll()) {
             forwarding.forward(
                     step,
                     step.change().toBuilder()
                             .clearPatch()
-                            .setValue(ByteString.copyFrom(new byte[ITEM_BYTES]))
+                            .setValue(ByteString.copyFrom(new byte[step.change().getCell() < 200 ? 20 : ITEM_BYTES]))
                             .build());
         }
     }
