@@ -54,7 +54,7 @@ class LongLeaseScenarioTest {
         Stage stage = new Stage(2, 3, Map.of("lease.ms", "60000", "range.max-items", "50"));
         stage.populate(300);
         stage.rest();
-        SimClient writer = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(300)));
+        SimClient writer = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(5)));
         List<Outcome> outcomes = new ArrayList<>();
         int writes = 3000;
         for (int i = 0; i < writes; i++) {
