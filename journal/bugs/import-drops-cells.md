@@ -18,6 +18,9 @@ The rest went into an object by name. Anything in brackets was taken for a unit.
 A column without a name of its own gets its number. A heading that says west or south stops the import: files have both 74 and -74 under it, so
 negating would be a guess. Lists are looked for in the elements of other lists.
 
+The first form of that looked into each element as it came. A model trying to break the fix showed that a bad first item with a list of past positions
+then had those imported, and was not reported. Now elements are looked into only once their list has turned out to have no items itself.
+
 ## Cost
 
 A file with such a heading needs it changed.

@@ -208,9 +208,16 @@ final class JsonReader {
         List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
         boolean inner = false;
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            if (held.size() >= MAX_UNPLACED && !inner) {
-                json.skipChildren();
-                continue;
+            if (held.size() == MAX_UNPLACED) {
+                inner |= findNestedLists(held, path);
+                if (inner) {
+                    held.clear();
+                } else {
+                    do {
+                        json.skipChildren();
+                    } while (json.nextToken() != JsonToken.END_ARRAY);
+                    return false;
+                }
             }
             JsonRecord record = new JsonRecord();
             held.add(Map.entry(line.getAsLong(), record));
@@ -221,12 +228,17 @@ final class JsonReader {
                 readItems(json, line);
                 return true;
             }
-            if (findNestedLists(record, path + "[].", held.getLast().getKey())) {
-                held.removeLast();
-                inner = true;
-            }
         }
-        return inner;
+        return findNestedLists(held, path) || inner;
+    }
+
+    /** In the elements of a list that has turned out to have no items itself. */
+    private boolean findNestedLists(List<Map.Entry<Long, JsonRecord>> elements, String path) {
+        boolean found = false;
+        for (Map.Entry<Long, JsonRecord> element : elements) {
+            found |= findNestedLists(element.getValue(), path + "[].", element.getKey());
+        }
+        return found;
     }
 
     /** To the end of the array that the parser is in. */

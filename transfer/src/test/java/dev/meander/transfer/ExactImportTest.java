@@ -103,6 +103,14 @@ class ExactImportTest {
     }
 
     @Test
+    void theListsOfABadItemAreNotItems() {
+        Reading reading = read(
+                "a.json", "{`bikes`:[{`id`:`a`,`history`:[{`id`:`h`,`lat`:1,`lon`:2}]},{`id`:`b`,`lat`:3,`lon`:4}]}");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("b");
+        assertThat(reading.bad).hasSize(1);
+    }
+
+    @Test
     void aDamagedGzipMemberIsNotTheEnd() throws IOException {
         byte[] first = gzip("id,lat,lon\na,1,2\n");
         byte[] whole = Bytes.concat(first, gzip("b,3,4\n"));
