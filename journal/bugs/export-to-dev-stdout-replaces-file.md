@@ -17,6 +17,9 @@ Only `-` stood for standard output. Any other name of a regular file was followe
 The names of standard output mean `-`, and other names of open files are appended to. Comparing files rather than names was the first idea, but then
 `export /dev/null >/dev/null` would count too.
 
+A model reading the fix saw that a descriptor which the shell has not opened may be one of the JVM's own files, which 0.3.0 would have replaced. One that is not open for
+writing is now refused.
+
 ## Cost
 
 None.

@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.Format;
 import dev.meander.transfer.PageWriter;
@@ -7,8 +9,10 @@ import dev.meander.transfer.WholeFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,14 @@ final class ExportCommand extends ClientCommand {
     public Integer call() throws IOException {
         boolean toOutput =
                 List.of("-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1").contains(file.toString());
+        // A descriptor that the shell has not opened may be one of the JVM's own files.
+        checkArgument(
+                toOutput
+                        || !isOpenAlready()
+                        || Files.getPosixFilePermissions(file, LinkOption.NOFOLLOW_LINKS)
+                                .contains(PosixFilePermission.OWNER_WRITE),
+                "%s is not open for writing",
+                file);
         String summary;
         try (MeanderClient client = cluster.connect();
                 Progress progress = new Progress(terminal(), written::get, () -> 0)) {

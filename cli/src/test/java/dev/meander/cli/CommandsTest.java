@@ -149,6 +149,7 @@ class CommandsTest {
             delimiter = '|',
             value = {
                 "put a 90.1 0|latitude",
+                "put a 0 181|longitude",
                 "put a 0 NaN|(LON): 'NaN' is not a decimal number",
                 "put a north 0|LAT",
                 "put a 0 0 --if-absent --if-version 1|only one of",

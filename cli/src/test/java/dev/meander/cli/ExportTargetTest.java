@@ -22,6 +22,7 @@ class ExportTargetTest {
                             m /dev/stdout >>all
                             m /dev/fd/3 3>>all
                             m /dev/stdout | cat >>all
+                            if m /dev/fd/9 9<all; then exit 1; fi
                             """)
                     .directory(dir.toFile())
                     .redirectErrorStream(true)
