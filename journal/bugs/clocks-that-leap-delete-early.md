@@ -33,3 +33,10 @@ Cluster version 2, and a report is about 25 bytes longer. Time in which most ser
 
 `ExpiryScenarioTest.aLeapOfMostClocksMakesItNeitherEarlyNorLate` and `aLeapThatIsUndoneWhileTheClusterIsDownDoesNotStopTheTime`.
 `clocksThatLeapWhileTheClusterIsDownDeleteNothingEarly` is the expected failure of what is left.
+
+## Open: a correction that stays
+
+A model trying to break the fix set clocks that were an hour ahead right, and later restarted all servers. Items were then late by the outage and up to 5 minutes,
+which 0.3.0 did not do. After a start, a lead below zero is dropped, since the clocks may have dipped and been set right meanwhile; keeping it would then delete
+items an hour early. Late is the lesser harm, so the fix stays. Logging the wall clocks' own reading with the lead might tell the two apart in most cases, and is
+untried. `ExpiryScenarioTest.timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack` shows it.

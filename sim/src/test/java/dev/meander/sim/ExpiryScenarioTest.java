@@ -150,6 +150,23 @@ class ExpiryScenarioTest {
                 () -> assertThat(left).as("an item that is not due").hasSize(1));
     }
 
+    /** No server can tell a correction that stays from a dip that ended while the cluster was down. */
+    @Test
+    void timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack() {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 1);
+        stage.world.runFor(10 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY));
+        stage.world.runFor(10 * SECONDS);
+        write(stage, 1, null, 100);
+        restartAll(stage, () -> stage.world.runFor(200 * SECONDS));
+        stage.world.runFor(10 * SECONDS);
+        List<Item> left = items(stage);
+        KnownIssue.shows(
+                "items that are due",
+                () -> assertThat(left).as("items that are due").isEmpty());
+    }
+
     @Test
     void deadServersThatHoldNothingDoNotStopTheTime() {
         Stage stage = new Stage(1, 7, Map.of("repair.after-ms", "3000", "repair.zone-after-ms", "3000"));
