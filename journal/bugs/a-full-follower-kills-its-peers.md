@@ -19,7 +19,9 @@ uncommitted until a further entry comes. So proposals have their own total, and 
 
 An entry also kept alive the whole frame that it came in, with other ranges' entries. A follower now copies it.
 
-**Cost.** With small heaps, a follower that lags gets snapshots sooner, and bursts of large values are refused sooner. Followers copy each entry once more; not measured.
+**Cost.** With small heaps, a follower that lags gets snapshots sooner, and bursts of large values are refused sooner. Followers copy each entry once more.
+Small writes at saturation may be slower: on four cores of a busy shared machine, three servers saved 0.8 to 1.5 million in 22 s, against 1.2 to 1.6 million before. Each of three pairs of runs
+was lower, by 7 to 32%. The cause was not found.
 
 **Test.** `HeapScenarioTest.aFollowerWithAFullDiskDoesNotMakeItsPeersKeepTheLogOfEveryRange` and `aFollowerWithAFullDiskTakesOnlySoManyEntries`, `RoomTest`, `LogRoomTest`.
 Raft's own simulation now denies room at random.
