@@ -17,9 +17,12 @@ got the 32 credits of a short queue.
 
 ## Fix
 
-Expiry asks both queues before it starts a delete (`Admission.invite`). A prompt queue invites any number. A late one invites 32 a tick and gives the
+Expiry asks both queues before it starts a delete (`Admission.invite`). A late one invites 32 a tick and gives the
 credit for them, so they cause no refusal and the queue becomes prompt again. Inviting none while late would have been simpler, but then nothing would
 ever expire on a disk that is always slow.
+
+At first a prompt queue invited any number, which made it late again: the test failed with 2 of 8 seeds. It now invites half as many again as finished in the last tick, or
+half as many once its oldest write is halfway to being late, and all 8 pass.
 
 ## Cost
 

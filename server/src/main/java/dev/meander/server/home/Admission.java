@@ -66,6 +66,10 @@ final class Admission {
     /** How many writes that could have waited it has invited since the last tick. */
     private int invited;
 
+    private int finishedInTick;
+    /** How many it invites until the next tick, while it is prompt. */
+    private int spare = SHORT;
+
     /** Says whether a server has failed so lately that the writes which it held up may still be in the queues. */
     void setCatchingUp(boolean catchingUp) {
         this.catchingUp = catchingUp;
@@ -77,6 +81,8 @@ final class Admission {
         lastWaitedNanos = waitedNanos;
         moved = false;
         invited = 0;
+        spare = SHORT + (waitedNanos <= LATE_NANOS / 2 ? finishedInTick + finishedInTick / 2 : finishedInTick / 2);
+        finishedInTick = 0;
         if (waitedNanos <= LATE_NANOS && !refused) {
             state = State.PROMPT;
             credit = 0;
@@ -112,6 +118,7 @@ final class Admission {
     void finished(int writes, long beganNanos, long nowNanos) {
         finishedNanos = nowNanos;
         moved = true;
+        finishedInTick += writes;
         stillNanos = 0;
         if (state == State.STALLED && nowNanos - beganNanos > LATE_NANOS) {
             state = State.DRAINING;
@@ -138,12 +145,13 @@ final class Admission {
     }
 
     /**
-     * Whether a write that could wait, such as an expiry, should come now. A late queue invites a few in each tick, and
+     * Whether a write that could wait, such as an expiry, should come now. A prompt queue invites about as many as it
+     * has been finishing, and fewer once it is halfway to being late. A late queue invites a few in each tick, and
      * gives the credit for them, so that they neither cost a client's write its place nor keep the queue refusing.
      */
     boolean invite() {
         if (state == State.PROMPT) {
-            return true;
+            return ++invited <= spare;
         }
         boolean invites = state != State.STUCK && invited < SHORT && credit >= 0;
         invited += invites ? 1 : 0;
