@@ -47,6 +47,8 @@ n1's word for ever. Its word counts once it has said that it does not serve.
 
 ## What cannot be fixed
 
+The range could wait instead; see [the attempt](bugs/a-cut-off-witness-vouches.md).
+
 n3 is cut off; n1 is copied at that moment; n1 and n2 go on and stop; n1 is restored. Or: n1 and n2 lose power at that moment. n3 and the disk
 of n1 are in the same state, bit for bit, and in the second case the range must serve. So the first is missed. What can be had is that n2, when it returns
 with proof, stops before Raft overwrites it. We first meant to let n1 give up its disk then, as it used to. That leaves n2 and n3 with logs that contradict each
@@ -95,7 +97,7 @@ and the ground kept another copy. We had assumed that a restore always costs eve
 | The same, 1 to 10 ms | not run | 2 of 48 |
 | `check --faults snapshots`, with its pauses between copies cut to 1 to 60 ms; five restores a run | 2 of 2 | 0 of 2 |
 
-What is left is a dependency that passes through a server's memory, or in a step, which carries no count of syncs. The guarantees state it. With the check's
+That left a dependency that passes through a server's memory, or in a step, which [now carries counts of syncs](bugs/close-copies-pass-as-healthy.md). With the check's
 usual pauses, 18 restores on the old code showed nothing, and neither did the first 60 simulated ones, at 100 to 400 ms: the gaps had to be shorter than a checkpoint.
 
 ## When a disk is given up

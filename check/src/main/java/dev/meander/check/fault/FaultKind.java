@@ -42,11 +42,6 @@ public enum FaultKind {
     private static final List<FaultKind> NEED_LINUX = List.of(
             OLD_DISK_ALONE, PARTITION, ONE_WAY, BROKEN_LINK, CLIENT_LINK, MAJORITY_CUT, STOPPED_CLOCK, WRONG_CLOCK);
 
-    /** Close snapshots beside running clients are past a stated limit, so wrong answers are to be expected there. */
-    private boolean isAmongAll() {
-        return this != CLOSE_SNAPSHOTS && !needsCompiler();
-    }
-
     boolean needsCompiler() {
         return this == STOPPED_CLOCK || this == WRONG_CLOCK;
     }
@@ -62,7 +57,7 @@ public enum FaultKind {
         }
         List<FaultKind> kinds = labels.stream()
                 .flatMap(label -> label.equals("all")
-                        ? Arrays.stream(values()).filter(FaultKind::isAmongAll)
+                        ? Arrays.stream(values()).filter(kind -> !kind.needsCompiler())
                         : Stream.of(labelled(label)))
                 .toList();
         if (!Files.exists(Sockets.TABLE) && kinds.stream().anyMatch(NEED_LINUX::contains)) {

@@ -14,6 +14,7 @@ import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
@@ -80,6 +81,14 @@ public final class StepService {
             take(range, List.of(call));
             return;
         }
+        replicas.rollback.hear(request.getDisksList());
+        if (request.getDisksList().stream()
+                .anyMatch(disk -> disk.getNode() == request.getSender() && replicas.rollback.isOldCopy(disk))) {
+            refuse(
+                    List.of(call),
+                    Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
+            return;
+        }
         Gathering gathering = byRange.get(range);
         if (gathering == null || gathering.bytes >= FULL_BYTES) {
             gathering = gather(range);
@@ -144,8 +153,12 @@ public final class StepService {
     private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
         int next = 0;
         int forwards = 0;
+        List<DiskProgress> disks = calls.stream().anyMatch(call -> call.request.getDisksCount() > 0)
+                ? replicas.rollback.progressOf(List.of(replica.raft().members()))
+                : List.of();
         for (Call call : calls) {
-            StepReply.Builder part = StepReply.newBuilder().setFloor(all.getFloor());
+            StepReply.Builder part =
+                    StepReply.newBuilder().setFloor(all.getFloor()).addAllDisks(disks);
             for (int i = 0; i < call.request.getStepsCount(); i++) {
                 StepReply.Result result = all.getResults(next++);
                 part.addResults(result);

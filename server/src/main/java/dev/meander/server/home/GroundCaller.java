@@ -6,6 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -35,6 +37,9 @@ final class GroundCaller {
     private static final long ALL_WRITABLE_NANOS = 2_000_000_000L;
 
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
+
+    /** The cluster version from which steps say how far their homes' disks have got. */
+    private static final int NAMES_DISKS = 2;
 
     interface Sender {
         /** A step that nobody waits for is dropped. */
@@ -204,16 +209,32 @@ final class GroundCaller {
     }
 
     void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
+        if (services.version().current() >= NAMES_DISKS) {
+            request.addAllDisks(replicas.rollback.progressOf(homesOf(request.getStepsList())));
+        }
+        Consumer<Message> heard = reply -> {
+            replicas.rollback.hear(reply.getStepReply().getDisksList());
+            onReply.accept(reply);
+        };
         if (link == null) {
-            local.handle(request.build(), reply -> replicas.beforeFlush(() -> onReply.accept(reply.build())));
+            local.handle(request.build(), reply -> replicas.beforeFlush(() -> heard.accept(reply.build())));
             return;
         }
         long sentNanos = services.loop().nanos();
         link.call(request, stepBytes, reply -> {
             allWritableNanos.compute(
                     link.node, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
-            onReply.accept(reply);
+            heard.accept(reply);
         });
+    }
+
+    private List<Members> homesOf(List<Change> steps) {
+        return steps.stream()
+                .map(step -> replicas.owning(ItemName.of(step.getName()).homeKey()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .map(home -> home.raft().members())
+                .toList();
     }
 
     /** By turns a server that shares a range with that one, and so reaches it, and one that shares a home with this. */

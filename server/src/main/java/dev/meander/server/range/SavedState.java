@@ -9,6 +9,7 @@ import dev.meander.server.base.Protos;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.DiskHistory;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
@@ -46,9 +47,11 @@ public record SavedState(
         DiskHistory history = DiskHistory.getDefaultInstance();
         int version = 0;
         List<NodeRecord.Sighting> sightings = new ArrayList<>();
+        List<DiskProgress> hearsay = new ArrayList<>();
         for (byte[] bytes : recovered.batches()) {
             LogBatch batch = Protos.parse(LogBatch.parser(), bytes);
             sightings.addAll(batch.getSightingsList());
+            hearsay.addAll(batch.getHearsayList());
             version = Math.max(version, batch.getVersion());
             history = batch.hasHistory() ? batch.getHistory() : history;
             for (LogBatch.Record record : batch.getRecordsList()) {
@@ -105,6 +108,7 @@ public record SavedState(
         node = node.toBuilder().setVersion(Math.max(version, node.getVersion())).build();
         node = node.toBuilder()
                 .addAllSightings(sightings)
+                .addAllHearsay(hearsay)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
                 .build();
         return new SavedState(node, servers, replicas, removed, pendingRecords, remnants);

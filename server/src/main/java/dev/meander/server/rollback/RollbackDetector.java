@@ -7,6 +7,7 @@ import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskHistory.Absence;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.DiskState.Verdict;
 import dev.meander.wire.LogBatch;
@@ -16,10 +17,12 @@ import dev.meander.wire.NodeRecord.Sighting;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Testimony;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -58,8 +61,10 @@ public final class RollbackDetector {
 
     private final Owner owner;
     private final Sightings sightings;
+    private final Hearsay hearsay;
     private final Absences absences;
     private final Silences silences;
+    private final long self;
     private final long boot;
     private final long syncsAtBoot;
     private final long beatAtBoot;
@@ -68,6 +73,8 @@ public final class RollbackDetector {
     private final long savedLagBeats;
 
     private final Map<Long, Testimony> testimonies = new HashMap<>();
+    /** The last batch of each peer that has been sighted since this server started. */
+    private final Map<Long, DiskProgress> progress = new HashMap<>();
     /** The voters that have yet to answer, while it waits, and the old copies that it waits among. */
     private final Set<Long> unheard = new TreeSet<>();
 
@@ -92,6 +99,7 @@ public final class RollbackDetector {
     private boolean beatSeen;
 
     private int ticksToBeat;
+    private int ticksToTell;
 
     /** {@code boot} is random for each start. {@code saved} has no cluster if the disk is new. */
     public RollbackDetector(Owner owner, Settings settings, NodeRecord saved, long boot, long nowNanos) {
@@ -99,6 +107,8 @@ public final class RollbackDetector {
         this.owner = owner;
         this.sightings = new Sightings(saved.getSightingsList(), tickNanos, nowNanos);
         this.silences = new Silences(2 * BEAT_TICKS * tickNanos, settings.nanos(Setting.CONFIRM_MS));
+        this.hearsay = new Hearsay(saved.getHearsayList());
+        this.self = saved.getNode();
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
         this.patienceEndNanos = nowNanos + settings.nanos(Setting.CONFIRM_MS);
@@ -167,6 +177,40 @@ public final class RollbackDetector {
                 .build();
     }
 
+    /** How far the disks of these voters have got. At their leader, that is past all that they have committed. */
+    public List<DiskProgress> progressOf(Collection<Members> groups) {
+        return groups.stream()
+                .flatMap(DiskPeers::votersOf)
+                .distinct()
+                .map(node ->
+                        node == self ? progress(self, boot, syncsAtBoot, owner.syncedBatches()) : progress.get(node))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static DiskProgress progress(long node, long boot, long syncsAtBoot, long syncs) {
+        return DiskProgress.newBuilder()
+                .setNode(node)
+                .setBoot(boot)
+                .setSyncsAtBoot(syncsAtBoot)
+                .setSyncs(syncs)
+                .build();
+    }
+
+    /** Takes another server's word on disks, before anything is logged on that word. */
+    public void hear(List<DiskProgress> disks) {
+        for (DiskProgress disk : disks) {
+            if (disk.getNode() != self) {
+                hearsay.add(disk);
+            }
+        }
+    }
+
+    /** Whether hearsay shows that this start of a server was from an old copy. */
+    public boolean isOldCopy(DiskProgress disk) {
+        return hearsay.provesOld(disk);
+    }
+
     /** Fills in every batch that leaves. */
     public void sign(PeerBatch.Builder batch) {
         Sighting seen = sightings.of(batch.getTo());
@@ -177,6 +221,13 @@ public final class RollbackDetector {
                 .setUnconfirmed(!confirmed() || absences.isWithheldFrom(batch.getTo()))
                 .setSeenSyncs(seen.getSyncs())
                 .setSeenBoot(seen.getBoot());
+        DiskProgress said = hearsay.of(batch.getTo());
+        if (said != null && said.getSyncs() > seen.getSyncs()) {
+            batch.setSaidOfReceiver(said);
+        }
+        if (batch.getRaftList().stream().anyMatch(message -> message.getEntriesCount() > 0)) {
+            hearsay.passOn(batch);
+        }
         if (absences.awaitsVote() && batch.getRaftList().stream().anyMatch(RollbackDetector::isVote)) {
             absences.voted();
         }
@@ -199,14 +250,17 @@ public final class RollbackDetector {
         } else if (mayHaveForked(batch)) {
             owner.batchTo(from, true).setForkedBoot(batch.getBoot());
             return false;
-        } else if (verdict != Verdict.OUTDATED) {
-            verdict = Verdict.OUTDATED;
-            changed = true;
-            owner.outdated(from);
+        } else {
+            provedOldBy(from);
+        }
+        DiskProgress said = batch.getSaidOfReceiver();
+        if (said.getSyncs() > (said.getBoot() == boot ? owner.syncedBatches() : syncsAtBoot)) {
+            provedOldBy(from);
         }
         // An outdated peer's word counts too, since it has said all that it ever will.
         if (batch.getTestimony().getBoot() == boot) {
             testimonies.put(from, batch.getTestimony());
+            hearsay.told(from);
             if (!amongOldCopies) {
                 unheard.remove(from);
             }
@@ -222,12 +276,22 @@ public final class RollbackDetector {
         }
         if (!batch.getUnconfirmed()) {
             changed |= sightings.record(batch);
+            progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
         }
+        hear(batch.getHearsayList());
         if (batch.getHello()) {
             owner.batchTo(from, true).setTestimony(sightings.testimony(from, batch.getBoot()));
         }
         beatSeen |= batch.getSeenSyncs() >= syncsAtBeat;
         return true;
+    }
+
+    private void provedOldBy(long node) {
+        if (verdict != Verdict.OUTDATED) {
+            verdict = Verdict.OUTDATED;
+            changed = true;
+            owner.outdated(node);
+        }
     }
 
     /** A sighting from this very start that is too high shows a machine that has been restored with its memory. */
@@ -266,6 +330,10 @@ public final class RollbackDetector {
         patient &= nowNanos < patienceEndNanos;
         if (verdict == Verdict.WAITING) {
             judge(owner.peers(), nowNanos);
+        }
+        if (--ticksToTell <= 0) {
+            ticksToTell = BEAT_TICKS;
+            hearsay.untold().forEach(node -> owner.batchTo(node, true).setHello(true));
         }
         if (!confirmed()) {
             return;
@@ -356,6 +424,8 @@ public final class RollbackDetector {
     /** Fills in every batch of the log, so that the disk holds nothing from a peer without the proof that it got so far. */
     public void addSightings(LogBatch.Builder batch) {
         sightings.logWith(batch);
+        hearsay.logWith(batch, sightings);
+        changed |= batch.getHearsayCount() > 0;
     }
 
     /** Whether {@link #save} has anything new. Asking clears it. */
@@ -368,6 +438,8 @@ public final class RollbackDetector {
     /** For a checkpoint, which retires the logged history. Forgets the nodes that are gone. */
     public void save(NodeRecord.Builder record, LongPredicate gone) {
         absences.forget(gone);
+        progress.keySet().removeIf(gone::test);
+        record.addAllHearsay(hearsay.without(gone));
         record.setHistory(history).setOutdated(verdict == Verdict.OUTDATED).addAllSightings(sightings.without(gone));
     }
 }

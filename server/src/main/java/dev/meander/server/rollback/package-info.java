@@ -38,6 +38,16 @@
  * waits for a recovery, which compares homes and ground before anything is served. For that proof to be on the disk, each
  * batch of the log carries the sightings made since the last.
  *
+ * <h2>Hearsay</h2>
+ *
+ * A home and the ground depend on each other without sharing a server. If all of the home's disks go back to before a
+ * change whose steps the ground has, or the ground's to before steps that the home has logged as done, no peer has proof.
+ * So a step says how far the disks of its home's voters have got, and its reply says so of the ground's. That is
+ * <em>hearsay</em>. A leader logs it with its next batch and sends it on with its next entries, so it is on the disks
+ * that hold what was done on that word. A range forgets an entry only if a majority of its disks has gone back, and the
+ * hearsay proves each of those outdated. The range then waits for a recovery. A server that starts tells each server what
+ * it has heard of it, and the ground refuses the steps of a leader that it knows to be outdated.
+ *
  * <h2>The last syncs</h2>
  *
  * Even a peer that holds an entry may not know that this disk synced it too: a leader sends before it syncs, and a

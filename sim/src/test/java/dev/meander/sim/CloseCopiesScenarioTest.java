@@ -1,0 +1,91 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.world.DiskImage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An item's home and its ground share no server, and their disks go back to either side of one move. */
+class CloseCopiesScenarioTest {
+    private static final Point FIRST = new Point(48.85, 2.35);
+    private static final Point SECOND = new Point(48.851, 2.35);
+    private static final Point THIRD = new Point(48.852, 2.35);
+
+    private Stage stage;
+
+    @ParameterizedTest
+    @CsvSource({"1, 6, home", "2, 6, ground", "3, 15, home", "4, 15, ground"})
+    void anItemIsAtOnePlaceAfterItsNextMove(long seed, int servers, String earlier) {
+        stage = new Stage(seed, servers, Map.of());
+        stage.put(bike(0), FIRST);
+        List<Machine> home = holders("home");
+        stage.place(
+                Stage.key(bike(0), FIRST),
+                stage.cluster.machines.stream()
+                        .filter(machine -> !home.contains(machine))
+                        .collect(Collectors.toMap(Machine::zone, machine -> machine, (one, _) -> one, TreeMap::new))
+                        .values()
+                        .stream()
+                        .toList());
+        stage.world.runFor(2 * SECONDS);
+        stage.put(bike(0), FIRST);
+        stage.world.runFor(300 * MILLIS);
+        assertThat(holders("ground")).doesNotContainAnyElementsOf(holders("home"));
+
+        Map<Machine, DiskImage> copies = new LinkedHashMap<>();
+        holders(earlier).forEach(machine -> copies.put(machine, machine.drive.image.copy()));
+        // Only steps pass between the two sides, as in a moment that falls between two beats.
+        Set<Long> early = copies.keySet().stream()
+                .map(machine -> machine.host().self().getId())
+                .collect(Collectors.toSet());
+        stage.cluster.network.setCensor(message -> message.hasPeer()
+                        && early.contains(message.getPeer().getFrom())
+                        && !early.contains(message.getPeer().getTo())
+                ? message.toBuilder()
+                        .setPeer(message.getPeer().toBuilder().setUnconfirmed(true))
+                        .build()
+                : message);
+        stage.put(bike(0), SECOND);
+        // A change that is still pending would be repeated.
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.network.setCensor(message -> message);
+        copies.forEach(Machine::restore);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+
+        Operator operator = new Operator(stage.cluster);
+        if (!operator.look().lost().isEmpty()) {
+            operator.recover();
+        }
+        stage.put(bike(0), THIRD);
+        assertThat(List.of(itemsAt(FIRST), itemsAt(SECOND), itemsAt(THIRD))).containsExactly(0, 0, 1);
+    }
+
+    private List<Machine> holders(String kind) {
+        return stage.cluster.holders(
+                stage.cluster.rangeOf(kind.equals("home") ? bike(0).stored().homeKey() : Stage.key(bike(0), FIRST)));
+    }
+
+    private int itemsAt(Point place) {
+        return stage.client
+                .readNow(Question.search(new Area.Circle(place, 1)))
+                .hits()
+                .size();
+    }
+}
