@@ -3,6 +3,8 @@
 One entry for each design decision or investigation: the problem, what was tried, and what failed. Figures are as each entry
 recorded them, often from single runs on a shared machine. [Performance](../docs/performance.md) has the current ones.
 
+[Bugs](bugs/README.md) has one entry for each bug found since 0.3.0.
+
 ## Moves, consensus and leases
 
 | Entry | Verdict |

@@ -1,0 +1,102 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, the fix with the attempts that failed, the cost and the test. Models found and
+labelled them all. Those that are still open are among the README's [known issues](../../README.md#known-issues).
+
+- [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
+- [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
+- [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
+- [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
+- [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
+- [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
+- [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
+- [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
+- [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
+- [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
+- [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
+- [A read token stopped every server](a-read-token-stopped-every-server.md)
+- [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
+- [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
+- [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
+- [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
+- [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
+- [A broken link refused writes if the range had been slow just before](broken-link-refuses-after-slow-spell.md)
+- [With credentials, one wrong wall clock kept a cluster down](certificates-need-right-clock.md)
+- [One slow reader stalled other clients' writes](chase-stalls-writes.md)
+- [A new client took another cluster for its own](client-adopts-stray.md)
+- [Items were deleted early when most wall clocks leapt ahead](clocks-that-leap-delete-early.md)
+- [Disks restored from copies 20 ms apart passed as healthy, and an item stayed at two places](close-copies-pass-as-healthy.md)
+- [Beyond memory, a page read everything before its cursor](cold-page-reads-all-before-it.md)
+- [`--cluster DIR` ran on whichever cluster had its ports](command-runs-on-other-local-cluster.md)
+- [Servers on copies of a cluster's folders had the originals' sound disks given up](copied-folders-condemn-their-originals.md)
+- [Credentials were empty after a loss of power](credentials-not-synced.md)
+- [A `crs` inside a geometry was ignored](crs-in-geometry-ignored.md)
+- [Shapes that were cut at the antimeridian were refused](cut-polygon-refused.md)
+- [Dead servers that held nothing stopped all expiry](dead-servers-stop-expiry.md)
+- [A write in doubt left later writes in doubt, long after they should have been refused](doubt-spreads-to-later-writes.md)
+- [A drained server took data again](drained-server-takes-data-again.md)
+- [A drop in doubt stayed partial for good](drop-in-doubt-stays-partial.md)
+- [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
+- [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
+- [`export /dev/stdout >> file` replaced the file](export-to-dev-stdout-replaces-file.md)
+- [A batch whose writes all failed counted as `ok`](failed-batches-count-ok.md)
+- [After a change of the control range's leader, `status` advised `recover`](false-no-majority.md)
+- [`--field-column` missed a padded header](field-column-not-found.md)
+- [A NUL got a formula past the export's guard](formula-behind-nul.md)
+- [A founder heard only one address of a name](founder-hears-one-address.md)
+- [Gateways failed `/readyz` while they served, if the control range was silent](gateways-were-not-ready-beside-a-silent-control-range.md)
+- [`get` never caught an item that was patched faster than a round trip](get-never-catches-mover.md)
+- [A cluster that had grown from one server was healthy with one replica](grown-cluster-healthy-with-one-replica.md)
+- [A gzip file ended silently at a damaged member](gzip-ends-at-damaged-member.md)
+- [A leader whose disk stopped answering reads kept its ranges, and their writes failed for good](hung-reads-stall-writes.md)
+- [64 idle connections locked a server's probes out](idle-connections-locked-probes-out.md)
+- [An import dropped cells and lists, and took west for east](import-drops-cells.md)
+- [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
+- [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)
+- [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
+- [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
+- [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
+- [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
+- [With a long lease, one server's death left writes in doubt](long-lease-outlasts-receipts.md)
+- [A few long Redis commands killed a gateway](long-redis-commands-killed-a-gateway.md)
+- [A nearly full follower stopped merging its runs, and halted for lack of file descriptors](low-space-piles-up-runs.md)
+- [Many small layers ran a server out of memory](many-layers-exhaust-the-heap.md)
+- [Ground that failed every call was amber, and "choosing a leader"](map-amber-without-majority.md)
+- [When many items fell due at once, expiry crawled and clients were refused](mass-expiry-crawls.md)
+- [Under a locale that is not installed, two ids became one](missing-locale-merges-ids.md)
+- [One batch of moving patches ran all servers out of memory, and again after each restart](moving-patches-exhaust-the-heap.md)
+- [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
+- [New folders were not synced into their parents](new-folders-not-synced.md)
+- [Notes could outgrow memory, and then moves ended in doubt](notes-outgrow-memory.md)
+- [A drop that had timed out deleted items that were put after its repeat had succeeded](old-drop-deletes-reloaded-layer.md)
+- [`recover` took an old home for a damaged one, and brought deleted items back](old-home-undoes-deletes.md)
+- [A quoted TSV cell was cut to its first line](old-tsv-export-cut.md)
+- [One server's wrong clock took the time from a backup's items, and added it to new ones](one-wrong-clock-changes-time-left.md)
+- [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
+- [An HTTP put lost the fields after the 33rd member](put-drops-late-fields.md)
+- [A client throttled quiet ground along with a crowd](quiet-ground-throttled-with-crowd.md)
+- [An empty disk was ready before it had any range](ready-before-refill.md)
+- [`recover` cannot name a write, or keep a delete, of which no disk has a trace](recover-cannot-know-what-no-disk-holds.md)
+- [`recover` let a server join whose build was too old, and stopped when that did](recover-enlists-too-old-a-build.md)
+- [`recover` erased the other sound copies while the new range had only one](recover-erases-the-other-copies.md)
+- [`recover` gave up a server that ran, and that only the command could not use](recover-gives-up-a-running-server.md)
+- [`recover` gave up a survivor that failed while it ran](recover-gives-up-a-survivor.md)
+- [`recover` ignored the last copy, on a disk that it had given up before](recover-ignores-a-given-up-disk.md)
+- [One bad block made `recover` take most of the ground from an old copy](recover-prefers-an-old-copy-to-a-damaged-one.md)
+- [`recover` ran out of memory on long ids, while it held every home](recover-runs-out-of-memory.md)
+- [A restart lifted a recovery's fence, and the next run discarded the writes since](restart-lifts-a-recovery-fence.md)
+- [A restore said "complete" without half of the items that never expire](restore-complete-with-items-missing.md)
+- [A restore set back writes that had been acknowledged](restore-overwrites-acknowledged-writes.md)
+- [`notes.retention-ms` could not be changed, and nothing said so](retention-setting-ignored.md)
+- [Rows above the header were skipped as a title](rows-above-header-skipped.md)
+- [A search chased a fast-moving item without end](search-chases-without-end.md)
+- [Shares of two backups passed as one](shares-of-two-backups-pass-as-one.md)
+- [With a low rate and large pieces, an empty server was never filled](slow-copies-never-end.md)
+- [A loss of power during a start destroyed synced groups of the log](start-tears-synced-groups.md)
+- [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
+- [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
+- [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
+- [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
+- [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
+- [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)
+- [`upgrade` counted a report that was made before it was asked for](upgrade-counts-a-stale-report.md)
