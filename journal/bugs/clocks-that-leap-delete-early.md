@@ -23,7 +23,9 @@ The leader's own monotonic clock alone would not do: one paused machine would se
 At first only leaps ahead went into the lead. A model that tried to break the fix set the clocks back for 5 s: the time followed them, took their correction for a leap, and stayed an hour
 behind. Now both directions do. After a start of most servers the time is no later than the wall clocks say, and no earlier than when it was last logged, which is every 5 minutes.
 
-**What cannot be fixed:** if most servers start anew with their wall clocks ahead, nothing tells that from a cluster that was down for so long, whose items must go. All that they saved, and every message, is the same in both cases.
+**Still open:** if most servers start anew with their wall clocks ahead, items go early. We first wrote that nothing can tell this from a long outage, and a model
+reviewing the claim refuted it. That holds only if every machine reboots. Where only processes restart, a monotonic reading saved with the boot id gives the true
+downtime, and a server that ran throughout contradicts the leap. Neither is built.
 
 ## Cost
 

@@ -83,7 +83,9 @@ class DropScenarioTest {
         stage.split(new Key(elsewhere.cell(), 0));
         List<Machine> down = machines.subList(3, 5);
         // The planner may move one range back while the next is placed.
+        int placings = 0;
         do {
+            assertThat(++placings).isLessThan(10);
             for (RangeDescriptor range : stage.cluster.ranges(Span.ALL)) {
                 int first = Wire.span(range).contains(ground) ? 3 : 0;
                 stage.place(Wire.span(range).start(), machines.subList(first, first + 3));

@@ -48,6 +48,7 @@ public final class Watcher implements AutoCloseable {
             return Optional.of(status).filter(ClusterStatus::getCurrent);
         } catch (MeanderException e) {
             problems = List.of("no status: " + e.getMessage());
+            notices = List.of();
             return Optional.empty();
         }
     }
@@ -62,9 +63,11 @@ public final class Watcher implements AutoCloseable {
         return serving.stream().findFirst().map(this::layout);
     }
 
-    /** Whether these servers are up, and every range has all its replicas. */
+    /** Whether these servers are up, every range has all its replicas, and no link is broken. */
     public boolean isHealthy(List<String> servers) {
         return look().filter(status -> status.getServing() && status.getProblemsCount() == 0)
+                .filter(status -> status.getNoticesList().stream()
+                        .noneMatch(notice -> notice.getWhat().startsWith("Broken links")))
                 .filter(status -> status.getNodesList().stream()
                         .filter(node -> node.getState().equals("up"))
                         .map(ClusterStatus.Node::getName)

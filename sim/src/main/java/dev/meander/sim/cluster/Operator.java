@@ -2,6 +2,7 @@ package dev.meander.sim.cluster;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import dev.meander.protocol.RangeKind;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Recovery;
 import dev.meander.server.recovery.coordinator.RecoveryException;
@@ -116,7 +117,13 @@ public final class Operator {
             if (e.code() != Failure.Code.CONFLICT) {
                 throw e;
             }
-            return carryOut(look()).await();
+            Findings shown = look();
+            if (shown.lost().stream()
+                    .noneMatch(range ->
+                            range.kind() == RangeKind.GROUND && range.copies().isEmpty())) {
+                throw e;
+            }
+            return carryOut(shown).await();
         }
     }
 
