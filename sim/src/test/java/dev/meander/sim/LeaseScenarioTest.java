@@ -11,6 +11,8 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.config.Setting;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Machine;
@@ -27,28 +29,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** An idle range, whose leases only its servers' echoes renew, loses what those leases rest on. */
 @ParameterizedClass
-@ValueSource(longs = {1, 2, 3, 4, 5, 6})
+@MethodSource("seedsAndLeases")
 class LeaseScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
     private static final Key KEY = key(bike(0), PLACE);
 
     private final Stage stage;
+    private final long lease;
     private final long range;
     private final Machine leader;
     private final Machine follower;
     private final Machine successor;
     private final long followerId;
 
-    LeaseScenarioTest(long seed) {
-        // The scripts take several steps within one lease.
-        stage = new Stage(seed, 3, Map.of("lease.ms", "2000"));
+    static Stream<Arguments> seedsAndLeases() {
+        return LongStream.rangeClosed(1, 6)
+                .boxed()
+                .flatMap(seed -> Stream.of(
+                        Arguments.of(seed, new Settings(Map.of())),
+                        Arguments.of(seed, new Settings(Map.of("lease.ms", "2000")))));
+    }
+
+    LeaseScenarioTest(long seed, Settings settings) {
+        lease = settings.get(Setting.LEASE_MS) * MILLIS;
+        stage = new Stage(seed, 3, settings);
         stage.put(bike(0), PLACE);
         stage.world.runFor(stage.world.between(50 * SECONDS, 51 * SECONDS));
         range = stage.cluster.rangeOf(KEY).getId();
@@ -73,7 +86,7 @@ class LeaseScenarioTest {
     @Test
     void aNewLeaderWaitsOutTheLeaseThatOnlyItsVoterBacked() {
         Runnable first = separate(leader, successor);
-        stage.world.runFor(1500 * MILLIS);
+        stage.world.runFor(lease * 3 / 4);
         Runnable second = separate(leader, follower);
         awaitLapse(leader);
         first.run();
@@ -107,7 +120,7 @@ class LeaseScenarioTest {
         stage.cluster.order(Order.newBuilder()
                 .setRange(range)
                 .setSplit(Order.Split.newBuilder().addKeys(Wire.of(KEY))));
-        stage.world.runFor(700 * MILLIS);
+        stage.world.runFor(lease * 35 / 100);
         endCensorship();
         stage.split(KEY);
         awaitLapse(follower);
@@ -120,7 +133,7 @@ class LeaseScenarioTest {
         follower.stop(false);
         follower.start();
         censorBatches(this::silenceFollower);
-        stage.world.runFor(600 * MILLIS);
+        stage.world.runFor(lease * 3 / 10);
         endCensorship();
         stage.world.runFor(5 * SECONDS);
         Runnable heal = separate(follower, leader, successor);
@@ -158,7 +171,7 @@ class LeaseScenarioTest {
                 && (isFor(leader, message)
                         || (isFor(follower, message) && message.getType() != RaftMessage.Type.VOTE)));
         handOver(KEY, successor);
-        stage.world.runFor(750 * MILLIS);
+        stage.world.runFor(lease * 3 / 8);
         Runnable heal = separate(follower, leader, successor);
         dropOnlyOrders();
         awaitLapse(follower);
@@ -171,7 +184,7 @@ class LeaseScenarioTest {
     void aFollowerThatHasVotedInANewTermTakesNoGrantThatWasOnItsWay() {
         // Without echoes the follower's lease runs low, so it asks, and the grants wait in the link.
         censorBatches(PeerBatch.Builder::clearEchoBoot);
-        stage.world.runFor(500 * MILLIS);
+        stage.world.runFor(lease / 4);
         Runnable deliver = stage.cluster.network.cut(List.of(leader.computer), List.of(follower.computer));
         Runnable rejoin = separate(leader, successor);
         censorBatches(batch -> {
@@ -187,7 +200,7 @@ class LeaseScenarioTest {
         Runnable heal = separate(follower, successor);
         deliver.run();
         rejoin.run();
-        stage.world.runFor(4 * SECONDS);
+        stage.world.runFor(2 * lease);
         assertThat(mayAnswer(follower)).isFalse();
         dropOnlyOrders();
         heal.run();
@@ -213,7 +226,7 @@ class LeaseScenarioTest {
             silenceFollower(batch);
             strike(batch, lost);
         });
-        stage.world.runFor(1750 * MILLIS);
+        stage.world.runFor(lease * 7 / 8);
         List<Outcome> outcomes = new ArrayList<>();
         stage.client.write(List.of(Edit.put(bike(0), PLACE)), outcomes::addAll);
         stage.world.runFor(50 * MILLIS);
@@ -222,7 +235,7 @@ class LeaseScenarioTest {
         stage.cluster.await("the grant to run out", 1, () -> !outcomes.isEmpty());
 
         drop(lost);
-        stage.world.runFor(600 * MILLIS);
+        stage.world.runFor(lease * 3 / 10);
         assertThat(mayAnswer(follower)).isFalse();
         dropOnlyOrders();
         leader.stop(false);
@@ -315,7 +328,7 @@ class LeaseScenarioTest {
 
     private void awaitLapse(Machine stale) {
         assertThat(mayAnswer(stale)).isTrue();
-        stage.world.runFor(4 * SECONDS);
+        stage.world.runFor(2 * lease);
         assertThat(mayAnswer(stale)).isFalse();
     }
 
