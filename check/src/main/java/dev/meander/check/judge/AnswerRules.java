@@ -18,6 +18,7 @@ import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.judge.Life.State;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -33,6 +34,9 @@ import java.util.stream.Stream;
 final class AnswerRules {
     /** Distances are promised to well under this many meters. An item so near the rim may fall either way. */
     static final double TOLERANCE = 0.001;
+
+    /** From a backup's end until its restore has been read. The check's patience ends a restore sooner. */
+    private static final Duration RESTORED_WITHIN = Duration.ofMinutes(5);
 
     private final History history;
     private final Verdicts verdicts;
@@ -234,7 +238,7 @@ final class AnswerRules {
             if (!shown.containsKey(life.item)) {
                 List<State> possible =
                         life.during(read.call().start(), read.call().end());
-                if (scope.holdsAll(possible) && !mayLack(query, possible)) {
+                if (scope.holdsAll(possible) && !mayLack(read, possible)) {
                     wrong(possible.size() > 1 ? MOVES : EXACT, read, "lacks " + possible.getFirst().write);
                 }
             } else if (saved.size() > 1
@@ -248,12 +252,16 @@ final class AnswerRules {
     }
 
     /** Pages may pass over an item that changes, and one that was restored may have expired since. */
-    private static boolean mayLack(Query query, List<State> possible) {
-        return switch (query.kind()) {
+    private static boolean mayLack(Read read, List<State> possible) {
+        return switch (read.query().kind()) {
             case PAGED -> possible.size() > 1;
             case BACKUP ->
                 possible.stream()
-                        .anyMatch(state -> Objects.requireNonNull(state.content).timer() != null);
+                        .map(state -> Objects.requireNonNull(state.content).timer())
+                        .anyMatch(timer -> timer != null
+                                && timer.call().start()
+                                                + timer.change().extras().ttl() * 1e9
+                                        < read.call().end() + RESTORED_WITHIN.toNanos());
             default -> false;
         };
     }

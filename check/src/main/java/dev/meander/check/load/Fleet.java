@@ -68,7 +68,8 @@ final class Fleet {
     }
 
     private Change checkIn(String item, int slot, RandomGenerator random) {
-        double ttl = random.nextDouble(0.2, 6);
+        // Some last so long that a backup must have them, though less than a wrong clock is off.
+        double ttl = slot % 10 == 0 ? 1800 : random.nextDouble(0.2, 6);
         Change put = clients.change(item, somewhere(slot, random));
         return switch (random.nextInt(10)) {
             case 0 -> put;

@@ -192,6 +192,14 @@ class DoctoredFieldsTest {
         assertThat(Judge.judge(story.events).of(DURABLE).violations()).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 0", "1800, 1"})
+    void aRestoredBackupMayLackOnlyWhatCanHaveExpiredSince(double ttl, int violations) {
+        write(null, MOVE.lasting(ttl), ok(3, 4), 2);
+        story.read(Query.everything(Kind.BACKUP, List.of()), ok(5, 6));
+        assertThat(Judge.judge(story.events).of(DURABLE).violations()).isEqualTo(violations);
+    }
+
     @Test
     void aLaterPutDoesNotExcuseAnEscapeFromADrop() {
         story.events.add(new Drop("bikes", ok(3, 6)));
