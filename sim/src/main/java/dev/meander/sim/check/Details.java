@@ -1,5 +1,6 @@
 package dev.meander.sim.check;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Details(@Nullable Patch patch, Map<String, Optional<Object>> fields, long ttlMillis, List<Clause> where) {
     public static final Details NONE = new Details(null, Map.of(), 0, List.of());
+
+    /** A time to live that no jumps of the clocks use up half of. Any shorter one may pass at once. */
+    public static final long LASTING_MILLIS = Duration.ofDays(3650).toMillis();
+
+    /** Whether an item with so much time left, where 0 is no deadline, may be gone at any moment. */
+    public static boolean isFleeting(long ttlMillis) {
+        return ttlMillis > 0 && ttlMillis < LASTING_MILLIS / 2;
+    }
 
     /** A patch without a place keeps that too. */
     public record Patch(boolean keepsValue, boolean inserts) {}

@@ -1,6 +1,7 @@
 package dev.meander.sim.check;
 
 import dev.meander.client.Item;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an item may be like after one write. A put leaves no doubt. A patch builds on the write before it, and where
@@ -26,8 +28,8 @@ final class State {
     /** By name; empty where it may lack the field. */
     private final Map<String, Set<Optional<Object>>> fields = new HashMap<>();
 
-    /** Whether it may have a deadline, and whether it may have none. The clocks may be anything, so a deadline may pass at once. */
-    private final Set<Boolean> expires = new HashSet<>();
+    /** The times to live that it may have been given, in milliseconds; 0 for none. */
+    private final Set<Long> ttls = new HashSet<>();
 
     /** The state after the change, if it comes right after any of those states. */
     static State after(Change change, List<State> before) {
@@ -47,9 +49,9 @@ final class State {
             inherit(state.values, kept, old -> old.values, anew, Optional.empty());
         }
         if (change.details.ttlMillis() > 0) {
-            state.expires.add(true);
+            state.ttls.add(change.details.ttlMillis());
         } else {
-            inherit(state.expires, kept, old -> old.expires, anew, false);
+            inherit(state.ttls, kept, old -> old.ttls, anew, 0L);
         }
         for (String name : Change.FIELDS) {
             Set<Optional<Object>> held = state.field(name);
@@ -64,7 +66,7 @@ final class State {
     }
 
     boolean mayBeAbsent() {
-        return deleted || expires.contains(true);
+        return deleted || ttls.stream().anyMatch(Details::isFleeting);
     }
 
     boolean mayExist() {
@@ -86,11 +88,17 @@ final class State {
                                 .anyMatch(source -> Arrays.equals(
                                         item.value(), source.map(Change::value).orElse(new byte[0])))
                         : item.value().length == 0)
-                && expires.contains(item.timeLeft() != null)
+                && ttls.stream().anyMatch(ttl -> mayLeave(ttl, item.timeLeft()))
                 && Change.FIELDS.containsAll(item.fields().keySet())
                 && Change.FIELDS.stream()
                         .allMatch(name -> field(name)
                                 .contains(Optional.ofNullable(item.fields().get(name))));
+    }
+
+    private static boolean mayLeave(long ttlMillis, @Nullable Duration left) {
+        return left == null
+                ? ttlMillis == 0
+                : ttlMillis > 0 && Details.isFleeting(ttlMillis) == Details.isFleeting(left.toMillis());
     }
 
     private Set<Optional<Object>> field(String name) {

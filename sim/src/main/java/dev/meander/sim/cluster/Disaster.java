@@ -11,6 +11,7 @@ import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -82,8 +83,9 @@ public final class Disaster {
         Map<Name, Item> after = Maps.uniqueIndex(everything(client), Name::of);
         for (Item item : before) {
             Item served = after.get(Name.of(item));
-            // The clocks may have jumped, so a deadline may pass at any moment.
-            boolean owed = (item.timeLeft() == null || served != null)
+            boolean fleeting = item.timeLeft() != null
+                    && Details.isFleeting(item.timeLeft().toMillis());
+            boolean owed = (!fleeting || served != null)
                     && left.contains(new Stored(Name.of(item).stored(), item.version()));
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
             if (owed && !isSame(item, served) && !mayHaveChanged(Name.of(item), served != null)) {
@@ -99,11 +101,11 @@ public final class Disaster {
 
     /**
      * An old copy of a home may hold a write that the cluster had dropped, and whose outcome stayed unknown. Only a delete
-     * or a deadline lets the item be missing.
+     * or a near deadline lets the item be missing.
      */
     private boolean mayHaveChanged(Name name, boolean present) {
         return cluster.history.mayYetHappen(name).stream()
-                .anyMatch(change -> present || change.isDelete() || change.details.ttlMillis() > 0);
+                .anyMatch(change -> present || change.isDelete() || Details.isFleeting(change.details.ttlMillis()));
     }
 
     private void spoil(Machine machine, List<RangeDescriptor> ranges) {

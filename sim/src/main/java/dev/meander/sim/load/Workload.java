@@ -240,7 +240,7 @@ public final class Workload {
             case 2, 3 -> new Condition(Condition.Kind.VERSION, versions.getOrDefault(name, 1L));
             default -> Condition.NONE;
         };
-        long ttlMillis = world.chance(0.15) ? world.between(1, 3000) : 0;
+        long ttlMillis = world.chance(0.15) ? world.between(1, 3000) : world.chance(0.1) ? Details.LASTING_MILLIS : 0;
         List<Clause> where = where(0.15);
         if (world.chance(0.3)) {
             return patch(name, world.pick(towns), condition, ttlMillis, where);
