@@ -68,9 +68,15 @@ final class Compatibility {
 
     /**
      * A server's own messages hold nothing that matters beyond the cluster version. But servers pass on clients' writes
-     * and locates, and the coordinator of a recovery may be of any release.
+     * and reads, and the coordinator of a recovery may be of any release.
      */
     private static boolean mustBeUnderstood(Protocol protocol, Message request) {
-        return protocol == Protocol.CLIENT || request.hasWrite() || request.hasLocate() || request.hasRecovery();
+        return protocol == Protocol.CLIENT
+                || request.hasWrite()
+                || request.hasLocate()
+                || request.hasQuery()
+                || request.hasFetch()
+                || request.hasScan()
+                || request.hasRecovery();
     }
 }

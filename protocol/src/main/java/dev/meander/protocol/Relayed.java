@@ -20,7 +20,8 @@ public final class Relayed {
             if (reply.getRelayTo() == node) {
                 onReply.accept(reply);
             } else {
-                Failure failure = reply.hasFailure()
+                // A relay of an earlier release calls invalid what it does not pass on, though the request is sound.
+                Failure failure = reply.hasFailure() && reply.getFailure().getCode() != Failure.Code.INVALID
                         ? reply.getFailure()
                         : Wire.failure(Failure.Code.IN_DOUBT, relayAddress + " did not pass the request on");
                 onReply.accept(Message.newBuilder().setFailure(failure).build());

@@ -16,6 +16,7 @@ import dev.meander.server.home.WriteService;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.transport.Detour;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
@@ -76,6 +77,11 @@ final class NodeHost implements Host {
     @Override
     public Calls calls() {
         return services.calls();
+    }
+
+    @Override
+    public Detour wayTo(long node, Detour.Traveller traveller) {
+        return new Detour(services, node, traveller);
     }
 
     @Override

@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 final class Relay {
     private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
 
-    /** No sender waits longer. */
     private static final long MAX_BYTES = 32 << 20;
 
     private static final int CALL_BYTES = 512;
@@ -54,8 +53,8 @@ final class Relay {
     void pass(Message request, Caller reply) {
         long node = request.getRelayTo();
         String address = services.addressOf(node);
-        boolean fromClient = request.hasWrite() || request.hasLocate() || request.hasDrop();
-        Message.Builder body = bodyOf(request);
+        boolean fromClient = !request.hasStep() && !request.hasPing() && !request.hasControl();
+        Message.Builder body = bodyOf(request, reply.link().access());
         if (body == null) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a request to pass on: " + request.getBodyCase()));
             return;
@@ -72,28 +71,41 @@ final class Relay {
             reply.accept(Wire.failed(Failure.Code.TOO_LARGE, "the request is too large to pass on"));
             return;
         }
-        bytes += size;
         closeNanos = services.loop().nanos() + IDLE_NANOS;
         services.counters().count(CALLS_RELAYED);
         calls.setCluster(reply.cluster());
-        calls.call(
-                address,
-                body.setVersion(reply.version()),
-                services.map().failover().callNanos(),
-                answer -> {
-                    bytes -= size;
-                    boolean answered = answer.getCall() != 0;
-                    if (answered && fromClient) {
-                        // The client stamps its writes by the clock in this reply.
-                        services.clock().observe(answer.getClock());
-                        served(node, address, reply.link());
-                    }
-                    reply.accept(answer.toBuilder().setRelayTo(answered ? node : 0));
-                });
+        body.setVersion(reply.version());
+        if (request.getControl().hasOrders()) {
+            // They get no reply.
+            var _ = calls.send(address, body);
+            return;
+        }
+        bytes += size;
+        calls.call(address, body, services.map().failover().callNanos(), answer -> {
+            bytes -= size;
+            boolean answered = answer.getCall() != 0;
+            if (answered && fromClient) {
+                // The client stamps its writes by the clock in this reply.
+                services.clock().observe(answer.getClock());
+                served(node, address, reply.link());
+            }
+            // The far server cannot see that the client has stopped reading, and its pages would pile up here.
+            Message.Builder passed = hasRows(answer) && !reply.link().writable()
+                    ? Wire.failed(Failure.Code.OVERLOADED, "the client is not reading its answers")
+                    : answer.toBuilder();
+            reply.accept(passed.setRelayTo(answered ? node : 0));
+        });
     }
 
-    /** The far server takes every other field for this one's word, the cluster version above all. Null if it may not pass. */
-    private static Message.@Nullable Builder bodyOf(Message request) {
+    private static boolean hasRows(Message answer) {
+        return answer.hasQueryReply() || answer.hasFetchReply() || answer.hasScanReply();
+    }
+
+    /**
+     * The far server takes every other field for this one's word, the cluster version above all. A read thus comes
+     * without a clock, and is answered under a lease that was asked for after it came. Null if it may not pass.
+     */
+    private static Message.@Nullable Builder bodyOf(Message request, Link.Access sender) {
         Message.Builder own = Message.newBuilder();
         return switch (request.getBodyCase()) {
             case WRITE -> own.setWrite(request.getWrite());
@@ -101,6 +113,11 @@ final class Relay {
             case DROP -> own.setDrop(request.getDrop());
             case STEP -> own.setStep(request.getStep());
             case PING -> own.setPing(request.getPing());
+            case QUERY -> own.setQuery(request.getQuery());
+            case FETCH -> own.setFetch(request.getFetch());
+            case SCAN -> own.setScan(request.getScan());
+            // Only the far server checks which of these a sender may make.
+            case CONTROL -> sender == Link.Access.PEER ? own.setControl(request.getControl()) : null;
             default -> null;
         };
     }

@@ -17,10 +17,14 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
+import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Ping;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
@@ -32,6 +36,8 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What crosses a relay's link, on which the far server takes it for a node's word. */
 class RelayTest implements Loop, Network {
@@ -41,6 +47,7 @@ class RelayTest implements Loop, Network {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Recording client = new Recording();
     private final Recording far = new Recording();
+    private Link.Handler farReplies = (_, _) -> {};
 
     @Test
     void onlyTheBodyOfARequestIsPassedOn() {
@@ -61,6 +68,29 @@ class RelayTest implements Loop, Network {
                         .setCluster(CLUSTER)
                         .setVersion(1)
                         .build());
+    }
+
+    @ParameterizedTest
+    @EnumSource(Link.Access.class)
+    void onlyAServersControlRequestIsPassedOn(Link.Access access) {
+        client.access = access;
+        pass(Message.newBuilder().setControl(ControlRequest.newBuilder().setReport(Report.getDefaultInstance())));
+
+        assertThat(far.sent).hasSize(access == Link.Access.PEER ? 1 : 0);
+    }
+
+    @Test
+    void rowsAreNotKeptForAClientThatDoesNotRead() {
+        pass(Message.newBuilder().setQuery(QueryRequest.getDefaultInstance()));
+        client.writable = false;
+        farReplies.received(
+                far,
+                Message.newBuilder()
+                        .setCall(1)
+                        .setQueryReply(QueryReply.getDefaultInstance())
+                        .build());
+
+        assertThat(client.sent.getFirst().getFailure().getCode()).isEqualTo(Failure.Code.OVERLOADED);
     }
 
     @Test
@@ -111,6 +141,7 @@ class RelayTest implements Loop, Network {
 
     @Override
     public Link connect(String address, Link.Handler handler) {
+        farReplies = handler;
         execute(() -> handler.opened(far));
         return far;
     }
@@ -143,6 +174,8 @@ class RelayTest implements Loop, Network {
 
     private static final class Recording implements Link {
         final List<Message> sent = new ArrayList<>();
+        Access access = Access.PEER;
+        boolean writable = true;
 
         @Override
         public void send(Message message) {
@@ -151,12 +184,12 @@ class RelayTest implements Loop, Network {
 
         @Override
         public boolean writable() {
-            return true;
+            return writable;
         }
 
         @Override
         public Access access() {
-            return Access.PEER;
+            return access;
         }
 
         @Override

@@ -9,12 +9,14 @@ import dev.meander.geo.Key;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ClusterStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that some caller cannot reach, while the rest of the cluster serves. */
 class OutOfReachScenarioTest {
@@ -34,35 +36,79 @@ class OutOfReachScenarioTest {
         }
     }
 
-    @Test
-    void aServerThatIsCutFromTheControlLeaderAloneIsNotDown() {
+    @ParameterizedTest
+    @CsvSource({"false,true,true", "false,true,false", "false,false,true", "true,true,true"})
+    void aServerThatIsCutFromTheControlLeaderAloneIsNotDown(boolean follower, boolean from, boolean to) {
         Stage stage = new Stage(1, 6, Map.of());
         List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
+        Machine leader = stage.leader(Key.CONTROL);
         Machine other = stage.cluster.machines.stream()
-                .filter(machine -> !control.contains(machine))
+                .filter(machine -> !machine.equals(leader) && control.contains(machine) == follower)
                 .findFirst()
                 .orElseThrow();
-        stage.cluster.network.separate(List.of(stage.leader(Key.CONTROL).computer), List.of(other.computer));
-        stage.world.runFor(15 * SECONDS);
+        if (from) {
+            var _ = stage.cluster.network.cut(List.of(leader.computer), List.of(other.computer));
+        }
+        if (to) {
+            var _ = stage.cluster.network.cut(List.of(other.computer), List.of(leader.computer));
+        }
 
-        KnownIssue.shows(
-                "Servers that are down: " + other,
-                () -> assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Servers that are down")));
+        for (int look = 0; look < 60; look++) {
+            stage.world.runFor(SECONDS / 4);
+            assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Servers that are down"));
+        }
+        assertThat(stage.problems()).singleElement().asString().contains("Broken links", other + " to " + leader);
     }
 
     @Test
-    void withoutFollowerReadsASearchGoesRoundABrokenLinkToTheLeader() {
-        Stage stage = new Stage(1, 3, Map.of("reads.followers", "0"));
+    void ordersReachARangesLeaderThatIsCutFromTheControlLeader() {
+        Stage stage = new Stage(1, 6, Map.of());
         stage.put(bike(0), PLACE);
-        Machine leader = stage.leader(key(bike(0), PLACE));
-        stage.cluster.network.separate(List.of(stage.client.computer), List.of(leader.computer));
+        Key key = key(bike(0), PLACE);
+        List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
+        List<Machine> others = stage.cluster.machines.stream()
+                .filter(machine -> !control.contains(machine))
+                .toList();
+        stage.place(key, others);
+        // Its successor is in its own zone, and must get a copy of the range from it.
+        Machine cut = others.stream()
+                .filter(machine ->
+                        !machine.zone().equals(stage.leader(Key.CONTROL).zone()))
+                .findFirst()
+                .orElseThrow();
+        stage.lead(key, cut);
+        stage.cluster.network.separate(List.of(stage.leader(Key.CONTROL).computer), List.of(cut.computer));
         stage.world.runFor(5 * SECONDS);
+        assertThat(stage.leader(key)).isEqualTo(cut);
 
-        KnownIssue.shows(
-                leader + " is not answering",
-                () -> assertThat(stage.client
-                                .readNow(Question.search(stage.town.circle()))
-                                .error())
-                        .isNull());
+        var _ = stage.client.client.drain(cut.toString());
+
+        stage.cluster.await(
+                "the range to leave the drained server",
+                20,
+                () -> !stage.cluster.holders(stage.cluster.rangeOf(key)).contains(cut));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void withoutFollowerReadsEveryReadGoesRoundABrokenLinkToTheLeader(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("reads.followers", "0", "range.max-items", "20"));
+        stage.populate(60);
+        stage.put(bike(0), PLACE);
+        stage.rest();
+        Machine leader = stage.leader(key(bike(0), PLACE));
+        Runnable mend = stage.cluster.network.separate(List.of(stage.client.computer), List.of(leader.computer));
+
+        for (int round = 0; round < 5; round++) {
+            for (Question question :
+                    List.of(Question.search(stage.town.circle()), Question.get(bike(0)), Question.export(List.of()))) {
+                assertThat(stage.client.readNow(question).error()).isNull();
+                stage.put(bike(1 + round), stage.town.place());
+            }
+            stage.world.runFor(round * 3L * SECONDS);
+        }
+
+        mend.run();
+        stage.finish();
     }
 }

@@ -54,6 +54,7 @@ public final class ClusterService {
             leading.tick();
         }
         gossip.tick();
+        route.tick();
         reporter.tick();
     }
 

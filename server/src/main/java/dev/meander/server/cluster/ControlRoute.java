@@ -4,18 +4,21 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.transport.Detour;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
+import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Gets a request to the leader of the control range, wherever that is. */
+/** Gets a request to the leader of the control range, wherever that is, and round a broken link to it. */
 final class ControlRoute {
     private static final int ATTEMPTS = 3;
 
@@ -23,6 +26,9 @@ final class ControlRoute {
     private final BiConsumer<ControlRequest, Consumer<Message>> answerHere;
     private long hintedLeader;
     private long guess;
+
+    /** To the leader that the map names, unless that is this server. */
+    private @Nullable ControlLink link;
 
     ControlRoute(Host host, BiConsumer<ControlRequest, Consumer<Message>> answerHere) {
         this.host = host;
@@ -66,14 +72,8 @@ final class ControlRoute {
             answerHere.accept(request, onReply);
             return;
         }
-        RangeHint hint = hint(host.map());
-        if (hint.getLeader() != hintedLeader) {
-            hintedLeader = hint.getLeader();
-            guess = hintedLeader;
-        }
-        List<Server> others = members(host.map(), hint).stream()
-                .filter(server -> server.getId() != host.self().getId())
-                .toList();
+        followMap();
+        List<Server> others = others();
         if (left == 0 || others.isEmpty()) {
             onReply.accept(Replies.failed(Failure.Code.UNAVAILABLE, "the control range has no leader in reach"));
             return;
@@ -82,15 +82,55 @@ final class ControlRoute {
         Message.Builder message = Message.newBuilder().setControl(request);
         // A status has an answer without the control range, which must come while its client still waits.
         long timeout = request.hasStatus() ? Timing.CALL : Timing.call(host.map());
-        host.calls().call(others.get(index).getAddress(), message, timeout, reply -> {
-            if (!reply.hasFailure() || isVerdict(reply.getFailure())) {
+        Consumer<Message> onAnswer = reply -> {
+            // What a relay says in the leader's place is no verdict.
+            if (!reply.hasFailure() || (!Detour.isLost(reply) && isVerdict(reply.getFailure()))) {
                 onReply.accept(reply);
                 return;
             }
             guess = others.get((index + 1) % others.size()).getId();
             reply.getFailure().getHintsList().forEach(host.map()::learn);
             attempt(request, left - 1, onReply);
-        });
+        };
+        if (link != null && others.get(index).getId() == hintedLeader) {
+            link.call(message, timeout, onAnswer);
+        } else {
+            host.calls().call(others.get(index).getAddress(), message, timeout, onAnswer);
+        }
+    }
+
+    void tick() {
+        followMap();
+        if (link != null) {
+            // Some of its followers reach any leader.
+            link.tick(() -> others().stream()
+                    .map(Server::getId)
+                    .filter(node -> node != hintedLeader)
+                    .toList());
+        }
+    }
+
+    /** Says in a report which way it goes. */
+    void describe(Report.Builder report) {
+        followMap();
+        if (link != null) {
+            link.describe(report);
+        }
+    }
+
+    private void followMap() {
+        long leader = hint(host.map()).getLeader();
+        if (leader != hintedLeader) {
+            hintedLeader = leader;
+            guess = leader;
+            link = leader == 0 || leader == host.self().getId() ? null : new ControlLink(host, leader);
+        }
+    }
+
+    private List<Server> others() {
+        return members(host.map(), hint(host.map())).stream()
+                .filter(server -> server.getId() != host.self().getId())
+                .toList();
     }
 
     private static boolean isVerdict(Failure failure) {

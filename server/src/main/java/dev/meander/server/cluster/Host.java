@@ -6,6 +6,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.WallClock;
 import dev.meander.server.config.NodeConfig;
+import dev.meander.server.transport.Detour;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
@@ -29,6 +30,9 @@ public interface Host {
     Loop loop();
 
     Calls calls();
+
+    /** A new way to that node, which begins as the direct one. */
+    Detour wayTo(long node, Detour.Traveller traveller);
 
     WallClock wallClock();
 

@@ -152,7 +152,13 @@ final class Planning {
             executeHere.accept(batch.build());
         } else if (server != null) {
             ControlRequest.Builder request = ControlRequest.newBuilder().setOrders(batch);
-            host.calls().send(server.getAddress(), Message.newBuilder().setControl(request));
+            Message.Builder orders = Message.newBuilder().setControl(request);
+            Server relay = roster.relayTo(node);
+            if (relay == null) {
+                host.calls().send(server.getAddress(), orders);
+            } else {
+                host.calls().send(relay.getAddress(), orders.setRelayTo(node));
+            }
         }
     }
 }

@@ -100,6 +100,7 @@ final class Reporter {
         if (send) {
             waiting = true;
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
+            route.describe(report);
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }

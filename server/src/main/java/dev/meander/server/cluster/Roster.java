@@ -54,6 +54,7 @@ final class Roster {
         double stalled;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
+        long relay;
 
         Member(Server server, long nanos) {
             this.server = server;
@@ -153,6 +154,13 @@ final class Roster {
     Server get(long id) {
         Member member = members.get(id);
         return member == null ? null : member.server;
+    }
+
+    /** The server that passed on this one's last report, or null if that came directly. */
+    @Nullable
+    Server relayTo(long id) {
+        Member member = members.get(id);
+        return member == null ? null : get(member.relay);
     }
 
     @Nullable
@@ -315,6 +323,7 @@ final class Roster {
         member.stalled = report.getStalled();
         member.detoured = report.getDetouredList();
         member.relayedTo = report.getRelayedToList();
+        member.relay = report.getRelay();
         member.hardware = report.getHardware();
         member.setup = report.getSetup();
         member.catchingUp = report.getCatchingUp();

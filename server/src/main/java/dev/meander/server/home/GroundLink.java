@@ -2,6 +2,7 @@ package dev.meander.server.home;
 
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.transport.Detour;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
@@ -177,7 +178,7 @@ final class GroundLink implements Detour.Traveller {
         sentInFlush = true;
         pingedNanos = quick ? now : pingedNanos;
         detour.call(
-                request,
+                Message.newBuilder().setStep(request),
                 quick ? Detour.PING_TIMEOUT_NANOS : services.map().failover().callNanos(),
                 reply -> replied(call, reply));
         return call;

@@ -83,18 +83,12 @@ public final class LeaderSearch {
     /** A detour to the leader that works, or else the leader as it is. One that has died answers by no detour. */
     private Peer around(Peer leader, Members members, long now) {
         peers.probe(leader);
-        List<Peer> relays = new ArrayList<>();
-        for (long voter : members.getVotersList()) {
-            Peer peer = peers.ofReplica(voter);
-            if (peer != null && !peer.isDown(now)) {
-                relays.add(peer);
-            }
-        }
         for (Peer detour : leader.detours.values()) {
             if (!detour.isDown(now)) {
                 return detour;
             }
         }
+        List<Peer> relays = peers.answering(members, now);
         Peer other = peers.lastHeard();
         if (relays.isEmpty() && other != null && !other.isDown(now)) {
             relays.add(other);

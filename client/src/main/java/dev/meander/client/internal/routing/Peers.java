@@ -6,10 +6,13 @@ import dev.meander.protocol.Loop;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Server;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -107,7 +110,10 @@ public final class Peers {
 
     /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */
     public void cancel(Peer peer, long call) {
-        reads.send(peer.server.getAddress(), Message.newBuilder().setCancel(call));
+        // Behind a relay the read has another number.
+        if (peer.relay == null) {
+            reads.send(peer.server.getAddress(), Message.newBuilder().setCancel(call));
+        }
     }
 
     /** Whether the reply's delay says how fast its server is. */
@@ -179,6 +185,18 @@ public final class Peers {
     @Nullable
     Peer ofReplica(long replica) {
         return byNode.get(Ids.nodeOf(replica));
+    }
+
+    /** The voters that are not down. */
+    List<Peer> answering(Members members, long now) {
+        List<Peer> answering = new ArrayList<>();
+        for (long voter : members.getVotersList()) {
+            Peer peer = ofReplica(voter);
+            if (peer != null && !peer.isDown(now)) {
+                answering.add(peer);
+            }
+        }
+        return answering;
     }
 
     /** The server that answered last, if any has. */

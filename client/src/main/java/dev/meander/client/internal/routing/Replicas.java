@@ -153,7 +153,29 @@ public final class Replicas {
                 best.add(peer);
             }
         }
-        return best;
+        List<Peer> detours = bestRank == Rank.OTHER ? detours(range, usable, now) : List.of();
+        return detours.isEmpty() ? best : detours;
+    }
+
+    /**
+     * The readers that do not answer this client, but do through another replica. Seeks such ways where none is known.
+     * Only the range's own servers are used, so that a query stays local.
+     */
+    private List<Peer> detours(RangeDescriptor range, Predicate<Peer> usable, long now) {
+        List<Peer> found = new ArrayList<>(0);
+        List<Peer> relays = peers.answering(range.getMembers(), now);
+        for (long replica : range.getReadersList()) {
+            Peer reader = peers.ofReplica(replica);
+            if (reader == null || !reader.isDown(now)) {
+                continue;
+            }
+            List<Peer> ways = relays.stream().map(reader::through).toList();
+            if (ways.stream().allMatch(way -> way.isDown(now))) {
+                ways.forEach(peers::probe);
+            }
+            ways.stream().filter(way -> !way.isDown(now) && usable.test(way)).forEach(found::add);
+        }
+        return found;
     }
 
     private final class Choice {

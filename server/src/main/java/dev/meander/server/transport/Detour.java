@@ -1,4 +1,4 @@
-package dev.meander.server.home;
+package dev.meander.server.transport;
 
 import static dev.meander.server.base.Counters.Event.DETOURS;
 
@@ -15,15 +15,15 @@ import java.util.function.Consumer;
  * The way from this server to another: direct, or through a third while only that works. A server that is down answers
  * by no way, so nothing changes for it.
  */
-final class Detour {
+public final class Detour {
     /** Long enough for {@link dev.meander.protocol.Calls} to give up a silent connection and dial again. */
-    static final long PING_TIMEOUT_NANOS = 3_200_000_000L;
+    public static final long PING_TIMEOUT_NANOS = 3_200_000_000L;
 
     private static final long CHECK_NANOS = 1_000_000_000L;
     private static final long GRACE_NANOS = 50_000_000;
     private static final int RELAYS_PER_TRY = 2;
 
-    interface Traveller {
+    public interface Traveller {
         /** Whether the present way has stopped answering. */
         boolean isSilent();
 
@@ -42,40 +42,45 @@ final class Detour {
     /** The direct way has been tried again since it was left, in vain. */
     private boolean confirmed;
 
-    Detour(Services services, long node, Traveller traveller) {
+    public Detour(Services services, long node, Traveller traveller) {
         this.services = services;
         this.node = node;
         this.traveller = traveller;
     }
 
     /** It names no range, so any server refuses it at once. A {@code Ping} between servers would pass for a reply. */
-    static StepRequest.Builder ping() {
+    public static StepRequest.Builder ping() {
         return StepRequest.newBuilder();
     }
 
-    static boolean isLost(Message reply) {
+    public static boolean isLost(Message reply) {
         return reply.getCall() == 0;
     }
 
-    boolean isDirect() {
+    public boolean isDirect() {
         return relay == 0;
     }
 
+    /** The node that passes the calls on, or 0. */
+    public long relay() {
+        return relay;
+    }
+
     /** Whether the direct link has stayed broken while another way works. */
-    boolean isNeeded() {
+    public boolean isNeeded() {
         return confirmed && !traveller.isSilent();
     }
 
-    void call(StepRequest.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+    public void call(Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         call(relay, request, timeoutNanos, onReply);
     }
 
     /** Tries the next few of these relays. */
-    void seek(List<Long> relays) {
+    public void seek(List<Long> relays) {
         long began = services.loop().nanos();
         for (int i = 0; i < Math.min(RELAYS_PER_TRY, relays.size()); i++) {
             long tried = relays.get(Math.floorMod(turn++, relays.size()));
-            call(tried, ping(), PING_TIMEOUT_NANOS, reply -> {
+            call(tried, Message.newBuilder().setStep(ping()), PING_TIMEOUT_NANOS, reply -> {
                 if (!isLost(reply)) {
                     // A server that was only slow is about to answer the direct way too.
                     services.loop().schedule(GRACE_NANOS + (services.loop().nanos() - began) / 2, () -> take(tried));
@@ -84,10 +89,10 @@ final class Detour {
         }
     }
 
-    void tick(long nowNanos) {
+    public void tick(long nowNanos) {
         if (relay != 0 && nowNanos >= checkNanos) {
             checkNanos = Long.MAX_VALUE;
-            call(0, ping(), PING_TIMEOUT_NANOS, this::checked);
+            call(0, Message.newBuilder().setStep(ping()), PING_TIMEOUT_NANOS, this::checked);
         }
     }
 
@@ -110,9 +115,8 @@ final class Detour {
         }
     }
 
-    private void call(long through, StepRequest.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+    private void call(long through, Message.Builder message, long timeoutNanos, Consumer<Message> onReply) {
         String address = services.addressOf(through == 0 ? node : through);
-        Message.Builder message = Message.newBuilder().setStep(request);
         if (address == null) {
             Message unsent =
                     Wire.failed(Failure.Code.NOT_SENT, "no address is known").build();
