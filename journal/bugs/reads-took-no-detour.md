@@ -11,6 +11,9 @@ The leader therefore answers under a lease that it asked for after the request c
 
 The far server cannot see that a client has stopped reading, so the relay drops that client's pages and says `overloaded`. A server refuses a relayed read with a field that it does not know.
 
+`PingTest.aMajorityIsBlamedOnlyIfOneIsMissing` then failed. It had passed by the order in which two replicas were asked: a read that gave up in an outage counted one that it had not asked as answering, even
+with its link closed. The message now goes by closed links too, and the test kills either replica.
+
 **Cost.** Such a read takes two more round trips between servers, passes through both servers' loops and cannot be cancelled. The first waits about 0.7 s. The client and the relay must run 0.4.0.
 
 **Test.** `OutOfReachScenarioTest.withoutFollowerReadsEveryReadGoesRoundABrokenLinkToTheLeader`, `RelayTest.rowsAreNotKeptForAClientThatDoesNotRead`.

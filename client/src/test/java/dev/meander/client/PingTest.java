@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.wire.Failure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client knows of which servers answer, and what it says of that. */
 class PingTest {
@@ -42,15 +44,16 @@ class PingTest {
         assertThat(cluster.failure(client.ping())).hasMessageStartingWith("cannot reach the cluster");
     }
 
-    @Test
-    void aMajorityIsBlamedOnlyIfOneIsMissing() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aMajorityIsBlamedOnlyIfOneIsMissing(int second) {
         cluster.kill(1);
         IntStream.of(2, 3).forEach(id -> cluster.server(id).refuse(QUERY, Failure.Code.MISROUTED, 1000));
         assertThat(cluster.failure(client.search(HERE)))
                 .hasMessageContaining("n1 is not answering")
                 .hasMessageNotContaining("majority");
 
-        cluster.kill(2);
+        cluster.kill(second);
         assertThat(cluster.failure(client.search(HERE))).hasMessageContaining("needs a majority");
     }
 }

@@ -172,6 +172,12 @@ public final class Calls {
         return connection == null ? Long.MAX_VALUE : connection.link.quietNanos();
     }
 
+    /** Whether the last link to the address has closed. The next call would dial again. */
+    public boolean hasClosed(String address) {
+        Connection connection = connections.get(address);
+        return connection != null && connection.closed;
+    }
+
     /** Closes the link, if there is one; its calls fail. */
     public void disconnect(String address) {
         Connection connection = connections.get(address);

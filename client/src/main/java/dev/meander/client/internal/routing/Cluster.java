@@ -78,11 +78,11 @@ public final class Cluster {
         for (long replica : route.range().getMembers().getVotersList()) {
             Peer peer = peers.ofReplica(replica);
             if (peer != null) {
-                present += peer.isReplaced() || peer.isDown(loop.nanos()) ? 0 : 1;
+                present += peer.isReplaced() || peers.seemsAway(peer) ? 0 : 1;
                 replicas.add(
                         peer.isReplaced()
                                 ? "the old disk of " + peer.name()
-                                : peer.name() + (peer.isDown(loop.nanos()) ? " is not answering" : ""));
+                                : peer.name() + (peers.seemsAway(peer) ? " is not answering" : ""));
             }
         }
         String kind = RangeKind.of(route.range()).name().toLowerCase(Locale.ROOT);

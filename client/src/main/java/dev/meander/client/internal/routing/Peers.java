@@ -187,6 +187,11 @@ public final class Peers {
         return byNode.get(Ids.nodeOf(replica));
     }
 
+    /** For a message: it is down, or its link for reads has closed since it was last asked. */
+    boolean seemsAway(Peer peer) {
+        return peer.isDown(loop.nanos()) || reads.hasClosed(peer.server.getAddress());
+    }
+
     /** The voters that are not down. */
     List<Peer> answering(Members members, long now) {
         List<Peer> answering = new ArrayList<>();
