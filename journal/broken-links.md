@@ -52,7 +52,7 @@ not got past its first fault; we did not find out why.
 
 ## Left
 
-- **Reports take no detour.** A server cut from the control range's leader alone is shown as down. In three simulated runs of about 90 s, every
+- **Reports took no detour** ([since mended](bugs/cut-from-control-counts-as-down.md)). A server cut from the control range's leader alone was shown as down. In three simulated runs of about 90 s, every
   write was saved and its replicas were replaced, except the one that it led, which `status` showed as choosing a leader until the end.
-- Raft's messages, copies of ranges and queries take none either. A query needs a link to one replica of each range.
+- Raft's messages and copies of ranges take none. A query needs a link to one replica of each range.
 - A relay holds at most 32 MiB for others. What relaying costs it under load was not measured.
