@@ -58,6 +58,7 @@
           <environmentVariables>
             <!-- The tests' servers do not live long enough to repay the optimizing compiler. -->
             <MEANDER_SERVER_OPTS>-XX:TieredStopAtLevel=1</MEANDER_SERVER_OPTS>
+            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -1,6 +1,6 @@
 # `recover` cannot name a write, or keep a delete, of which no disk has a trace
 
-**Open.** No fix is possible for the first two cases.
+**Open.** No fix is possible.
 
 **Found by** `meander check`, and by models reading the code.
 
@@ -8,6 +8,5 @@
 |---|---|---|
 | An item is lost, and is not listed | Its home and its ground both came back from copies older than the write. The disks that are left are, bit for bit, those of a cluster in which it was never written. | `everyLostItemIsNamed` |
 | A deleted item comes back | Likewise, with a delete for the write | `aDeletedItemStaysDeleted` |
-| A server fails between a look and a run without `--plan`, and an older copy is used | The run cannot know what another showed. `--plan` closes it. Requiring that always would break every script that follows the manual of 0.3.0. | `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed` |
 
 The plan says of each range that the writes which its copy had not received may be lost. Naming them would take a record of every write on further servers, which is a higher number of replicas.

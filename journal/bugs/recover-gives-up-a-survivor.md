@@ -11,7 +11,7 @@ every range empty, and said "Recovered".
 up as silent. For a failure between two runs, a look prints a code of its plan, and `--plan` holds the run to it (`Consent`). Without a code, ground with no copy is refused.
 
 We first meant to take the names of the servers to give up. But a name stands for the lost disk and for its empty successor, whose set-aside folder may be the best copy. Requiring the code always
-would break every script that follows the manual, so without it a failure between two runs can still cost the newest of two copies.
+would break every script that follows the manual, so a run without it is [held to the last look](recover-loses-more-than-it-showed.md).
 
 **Cost.** Founding ground empty takes two runs. A server that dies during a run delays its end by a minute.
 

@@ -43,7 +43,8 @@ final class RecoverCommand extends ClientCommand {
     @Option(
             names = "--plan",
             paramLabel = "CODE",
-            description = "With --accept-loss: stop if more would be lost than the run that printed this code showed.")
+            description = "With --accept-loss: stop if more would be lost than the run that printed this code showed."
+                    + " By default the last run without --accept-loss counts.")
     private @Nullable String plan;
 
     @Override
@@ -63,8 +64,14 @@ final class RecoverCommand extends ClientCommand {
         CompletableFuture<Findings> crashed = new CompletableFuture<>();
         try (NettyRuntime loop =
                 NettyRuntime.start("recover", cluster.security(), Protocol.SERVERS, crashed::completeExceptionally)) {
-            Recovery recovery =
-                    new Recovery(loop, loop, options.servers(), options.cluster(), passBytes, terminal()::say);
+            Recovery recovery = new Recovery(
+                    loop,
+                    loop,
+                    options.servers(),
+                    options.cluster(),
+                    passBytes,
+                    LookFiles.ofUser(terminal()::say),
+                    terminal()::say);
             return recovery.start(acceptLoss, plan)
                     .applyToEither(crashed, findings -> findings)
                     .join();

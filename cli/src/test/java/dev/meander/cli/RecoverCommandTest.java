@@ -80,6 +80,25 @@ class RecoverCommandTest {
         assertHolds(rows);
     }
 
+    /** No server that the look reached is left to tell of it. */
+    @Test
+    void aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine() throws IOException {
+        importRows(1);
+        cluster.killNode("n3");
+        FileDisk.setAside(cluster.folder("n3"));
+        List<String> rows = importRows(2);
+        replaceDisk("n1");
+        assertThat(on("recover").ok().out()).contains("would be given up: n1, n3");
+
+        cluster.killNode("n2");
+        cluster.startNode("n1");
+        cluster.startNode("n3");
+        on("recover", "--accept-loss").exits(Exit.UNAVAILABLE, "than the last look showed (no answer from n1, n2, n3)");
+        cluster.startNode("n2");
+        on("recover", "--accept-loss").ok();
+        assertHolds(rows);
+    }
+
     @Test
     void aDiskWithAHoleInItsLogVouchesForItsPeersAndIsSetAsideOnceTheyServe() throws IOException {
         List<String> rows = importRows(1);

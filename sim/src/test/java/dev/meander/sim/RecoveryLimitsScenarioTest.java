@@ -3,6 +3,8 @@ package dev.meander.sim;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.meander.client.ClientOptions;
 import dev.meander.server.config.Setting;
@@ -22,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** What a recovery still loses or brings back without a word. In each case n3 has stopped before the last write. */
+/** What a recovery must not lose, or bring back, without a word. In each case n3 has stopped before the last write. */
 class RecoveryLimitsScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
 
@@ -67,6 +69,48 @@ class RecoveryLimitsScenarioTest {
 
     @Test
     void aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed() {
+        lookAndLoseTheBestCopy();
+        restartTheOthers();
+        assertWaitsForTheBestCopy(operator);
+    }
+
+    @Test
+    void aRunOnAnotherMachineIsHeldToTheLookToo() {
+        lookAndLoseTheBestCopy();
+        assertWaitsForTheBestCopy(new Operator(cluster));
+    }
+
+    /** The server is empty, and so is not among those that would be given up. */
+    @Test
+    void aRunIsHeldToASetAsideFolderThatTheLookShowed() {
+        write(Edit.put(bike(1), PARIS));
+        List.of(n1, n2).forEach(machine -> machine.stop(true));
+        n1.wipe();
+        n2.drive.setAside();
+        cluster.machines.forEach(Machine::start);
+        operator.look();
+        n2.stop(false);
+        assertWaitsForTheBestCopy(operator);
+    }
+
+    @Test
+    void aNewLookAgreesToTheGreaterLoss() {
+        lookAndLoseTheBestCopy();
+        operator.look();
+        operator.begin(true).await();
+        assertThat(served()).containsExactly("b0");
+    }
+
+    @Test
+    void aRunIsHeldToALookOfWhichNoTraceIsWithinReach() {
+        lookAndLoseTheBestCopy();
+        restartTheOthers();
+        Throwable refusal = catchThrowable(new Operator(cluster).begin(true)::await);
+        KnownIssue.shows(
+                "the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
+    }
+
+    private void lookAndLoseTheBestCopy() {
         write(Edit.put(bike(1), PARIS));
         n3.drive.setAside();
         n1.stop(true);
@@ -76,11 +120,18 @@ class RecoveryLimitsScenarioTest {
         assertThat(operator.look().lost().getFirst().copies().getFirst().server())
                 .isEqualTo("n2");
         n2.stop(false);
-        operator.recover();
-        List<String> served = served();
-        KnownIssue.shows(
-                "the best copy's items",
-                () -> assertThat(served).as("the best copy's items").contains("b1"));
+    }
+
+    private void restartTheOthers() {
+        List.of(n1, n3).forEach(machine -> machine.stop(false));
+        List.of(n1, n3).forEach(Machine::start);
+    }
+
+    private void assertWaitsForTheBestCopy(Operator runner) {
+        assertThatThrownBy(runner.begin(true)::await).hasMessageContaining("the last look showed");
+        n2.start();
+        runner.begin(true).await();
+        assertThat(served()).as("the best copy's items").contains("b1");
     }
 
     private Findings recoverFromTheOldCopy() {

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.server.recovery.coordinator.Looks;
 import dev.meander.server.recovery.coordinator.Recovery;
 import dev.meander.server.recovery.coordinator.RecoveryException;
 import dev.meander.sim.world.Computer;
@@ -11,8 +12,11 @@ import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Look;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,19 @@ public final class Operator {
 
     private final SimCluster cluster;
     private final World world;
+    private final Files files = new Files(new HashMap<>());
+
+    private record Files(Map<Long, Look> byCluster) implements Looks.Store {
+        @Override
+        public Look read(long cluster) {
+            return byCluster.getOrDefault(cluster, Look.getDefaultInstance());
+        }
+
+        @Override
+        public void write(long cluster, Look look) {
+            byCluster.put(cluster, look);
+        }
+    }
 
     /** One run, which may still be going. */
     public final class Run {
@@ -45,6 +62,7 @@ public final class Operator {
                     seeds.isEmpty() ? List.copyOf(all) : seeds,
                     0,
                     passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
+                    files,
                     this::said);
             result = recovery.start(acceptLoss, plan);
         }

@@ -7,16 +7,20 @@ import static java.util.stream.Collectors.toCollection;
 import com.google.common.hash.Hashing;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
+import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Look;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the operator has agreed to lose. With the code of a plan that is just what the plan showed. Without one it is the
- * disks that are silent throughout the run, as long as all ground keeps some copy.
+ * What the operator has agreed to lose. With the code of a plan that is just what the plan showed. Without one it is no
+ * more than the last look showed or, if nobody has looked, the disks that are silent throughout the run; and all ground
+ * must keep some copy.
  */
 final class Consent {
     private static final int CODE_DIGITS = 8;
@@ -24,26 +28,33 @@ final class Consent {
     private final Session session;
     private final Census.Taker surveys;
     private final @Nullable String code;
+    private final List<Look> looks;
 
     /** From the run's first plan. Later ones differ from it, since its fences change what the servers hold. */
     private @Nullable Set<Long> disks;
 
     private SpanSet withoutCopy = new SpanSet();
 
-    Consent(Session session, Census.Taker surveys, @Nullable String code) {
+    Consent(Session session, Census.Taker surveys, @Nullable String code, List<Look> looks) {
         this.session = session;
         this.surveys = surveys;
         this.code = code;
+        this.looks = looks;
     }
 
     /** Stands for the lost keys, the silent disks that are given up, and the disks that have copies. */
     static String codeOf(Census census, Plan plan) {
-        Set<Long> sources = plan.revivals().stream()
-                .flatMap(revival -> revival.copies().stream())
-                .map(copy -> Ids.nodeOf(copy.getReplica()))
-                .collect(toCollection(TreeSet::new));
-        List<?> terms = List.of(plan.lost().spans(), plan.groundWithoutCopy().spans(), silent(census, plan), sources);
+        List<?> terms =
+                List.of(plan.lost().spans(), plan.groundWithoutCopy().spans(), silent(census, plan), sources(plan));
         return Hashing.sha256().hashString(terms.toString(), UTF_8).toString().substring(0, CODE_DIGITS);
+    }
+
+    static Look termsOf(Census census, Plan plan) {
+        return Look.newBuilder()
+                .setCluster(census.cluster())
+                .addAllSilent(silent(census, plan))
+                .addAllSources(sources(plan))
+                .build();
     }
 
     /** Throws unless the plan may be carried out. */
@@ -65,6 +76,24 @@ final class Consent {
         if (!plan.groundWithoutCopy().spans().stream().allMatch(withoutCopy::covers)) {
             throw refusal("some ground would start empty, since no server that answers has a copy of it", silent);
         }
+        Set<Long> atHand = disksOf(census.copies().stream());
+        atHand.addAll(census.everyone().keySet());
+        for (Look look : looks) {
+            if (!look.getSilentList().containsAll(silent)) {
+                throw refusal("more disks would be given up than the last look showed", silent);
+            }
+            if (!atHand.containsAll(look.getSourcesList())) {
+                throw refusal("a copy that the last look showed is no longer within reach", silent);
+            }
+        }
+    }
+
+    private static Set<Long> sources(Plan plan) {
+        return disksOf(plan.revivals().stream().flatMap(revival -> revival.copies().stream()));
+    }
+
+    private static Set<Long> disksOf(Stream<Copy> copies) {
+        return copies.map(copy -> Ids.nodeOf(copy.getReplica())).collect(toCollection(TreeSet::new));
     }
 
     private RecoveryException refusal(String reason, Set<Long> silent) {

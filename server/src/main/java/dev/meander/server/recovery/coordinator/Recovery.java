@@ -20,6 +20,7 @@ import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeMend;
+import dev.meander.wire.Look;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.RangeHint;
@@ -64,6 +65,7 @@ public final class Recovery {
     private final long passBytes;
     private final Consumer<String> progress;
     private final Report report;
+    private final Looks looks;
 
     /**
      * @param cluster the one that the seeds must be of, or 0 for any
@@ -71,30 +73,53 @@ public final class Recovery {
      * @param progress takes lines for a person to read
      */
     public Recovery(
-            Loop loop, Network network, List<String> seeds, long cluster, long passBytes, Consumer<String> progress) {
+            Loop loop,
+            Network network,
+            List<String> seeds,
+            long cluster,
+            long passBytes,
+            Looks.Store store,
+            Consumer<String> progress) {
         this.session = new Session(loop, network);
         this.surveys = new Census.Taker(session, seeds, cluster);
         this.passBytes = passBytes;
         this.progress = progress;
         this.report = new Report(session);
+        this.looks = new Looks(session, store);
     }
 
     /**
      * Call once, from any thread. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}, whose
      * code is {@code CONFLICT} if more would be lost than the operator has agreed to.
      *
-     * @param plan from the {@link Findings} that the operator has read, if any
+     * @param plan from the {@link Findings} that the operator has read; without it the last look counts
      */
     public CompletableFuture<Findings> start(boolean acceptLoss, @Nullable String plan) {
         return completedFuture(null)
                 .thenComposeAsync(_ -> surveys.resolveSeeds(), session.loop)
                 .thenCompose(_ -> examine())
-                .thenCompose(state -> acceptLoss ? repair(state, new Consent(session, surveys, plan)) : audit(state))
+                .thenCompose(state -> acceptLoss ? carryOut(state, plan) : look(state))
                 .thenApply(_ -> report.findings())
                 .whenComplete((_, _) -> session.close());
     }
 
     private record State(Census census, Plan plan) {}
+
+    private CompletableFuture<Void> look(State state) {
+        return audit(state)
+                .thenCompose(_ -> looks.keep(
+                        state.census,
+                        report.findings().needsRecovery()
+                                ? Consent.termsOf(state.census, state.plan)
+                                : Look.getDefaultInstance()));
+    }
+
+    /** The look holds until a run has finished, since one that stops may have stopped for the best copy. */
+    private CompletableFuture<Void> carryOut(State state, @Nullable String code) {
+        List<Look> shown = code == null ? looks.recall(state.census) : List.of();
+        return repair(state, new Consent(session, surveys, code, shown))
+                .thenCompose(_ -> looks.keep(state.census, Look.getDefaultInstance()));
+    }
 
     private CompletableFuture<State> examine() {
         return watch(new SpanSet(List.of(Span.ALL)), session.loop.nanos()).thenApply(state -> {
