@@ -34,7 +34,7 @@ Each attempt was judged by `GoodputScenarioTest`'s write p99 at three times capa
 | The same, but such a stall lets the queue grow by an eighth (kept) | 2 of 12: 3.6 and 5.6 s, both on six servers |
 
 A trace showed why. An overload begins with a lump of 0.6 to 0.9 s in which nothing finishes. That passed for a failure's stall, and the queue was let
-double. A write then waited 3 s for its home and 3 s for its ground. The remaining seeds are among the README's known issues.
+double. A write then waited 3 s for its home and 3 s for its ground. The remaining seeds came from [a mistake in this fix](overload-passes-for-a-slow-spell.md).
 
 ## Cost
 

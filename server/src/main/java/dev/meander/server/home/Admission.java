@@ -103,10 +103,9 @@ final class Admission {
         refusedNanos = refused ? finishedNanos : refusedNanos;
         refusingTicks = finishedNanos - refusedNanos > stallNanos ? 0 : refusingTicks + (refused ? 1 : 0);
         refused = false;
-        // A queue that begins to drain after a failure may double, since the backlog elsewhere comes as a burst. A
-        // short
-        // stall is a burst or the onset of an overload, and allows an eighth. A queue that has been refusing lately has
-        // met the same overload again.
+        // A queue that begins to drain after a failure may double, since the backlog elsewhere comes as a burst.
+        // A short stall is a burst or the onset of an overload, and allows an eighth. A queue that has been refusing
+        // lately has met the same overload again.
         if (state == State.STALLED) {
             int growth = catchingUp || waitedNanos > LONG_NANOS ? length : length / 8;
             grace = finishedNanos - refusedNanos > stallNanos ? growth : 0;
@@ -131,9 +130,14 @@ final class Admission {
         }
     }
 
-    /** Whether its writes were quick enough to need no refusals, up to when they last moved. */
+    /**
+     * Whether its writes were quick enough to need no refusals, up to when they last moved. That shows only once it has
+     * drained for as long as a write may wait: the first writes of an overload are quick too.
+     */
     private boolean keptUp() {
-        return refusingTicks == 0 && lastWaitedNanos - stillNanos <= TARGET_NANOS;
+        return refusingTicks == 0
+                && finishedNanos - drainingSinceNanos >= TARGET_NANOS
+                && lastWaitedNanos - stillNanos <= TARGET_NANOS;
     }
 
     private boolean isOverloaded() {

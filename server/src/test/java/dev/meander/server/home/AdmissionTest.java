@@ -69,6 +69,14 @@ class AdmissionTest {
     }
 
     @Test
+    void anOverloadWhoseFirstWritesFinishInTimeDoesNotPassForASlowSpell() {
+        run(400, 3 * CAPACITY, 1);
+        run(1500, 3 * CAPACITY, 0);
+        run(10_000, 3 * CAPACITY, CAPACITY);
+        assertThat(longestNanos).isLessThan(3000 * MS);
+    }
+
+    @Test
     void anOverloadThatBeginsWithAStallHasWritesWaitTwoSecondsAtMost() {
         run(1200, 3 * CAPACITY, 0);
         run(10_000, 3 * CAPACITY, CAPACITY);
