@@ -5,7 +5,6 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -19,7 +18,6 @@ import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -78,34 +76,6 @@ class KnownIssuesScenarioTest {
                 () -> assertThat(result.error() != null || !result.hits().isEmpty())
                         .as("an error, or the saved item")
                         .isTrue());
-    }
-
-    @Test
-    void aRestoreFromSnapshotsKeepsAnItemThatMovedBetweenThem() {
-        Stage stage = new Stage(1, 6, Map.of("merge.after-ms", "600000"));
-        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
-        stage.put(bike(0), PARIS);
-        stage.world.runFor(5 * SECONDS);
-        List<Machine> early = stage.cluster.machines.subList(0, 3);
-        List<Machine> late = stage.cluster.machines.subList(3, 6);
-        stage.place(Stage.key(bike(0), SYDNEY), early);
-        stage.place(Stage.key(bike(0), PARIS), late);
-        stage.world.runFor(2 * SECONDS);
-
-        Map<Machine, DiskImage> snapshots = new LinkedHashMap<>();
-        early.forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
-        stage.put(bike(0), SYDNEY);
-        stage.world.runFor(2 * SECONDS);
-        stage.cluster.machines.forEach(machine -> machine.stop(true));
-        snapshots.forEach(Machine::restore);
-        stage.cluster.machines.forEach(Machine::start);
-        new Operator(stage.cluster).recover();
-
-        Result all = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
-        assertThat(all.error()).isNull();
-        KnownIssue.shows(
-                "at either place",
-                () -> assertThat(all.hits()).as("the item, at either place").hasSize(1));
     }
 
     @Test

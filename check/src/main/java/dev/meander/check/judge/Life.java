@@ -137,7 +137,7 @@ final class Life {
     }
 
     /**
-     * Once sealed: an item that was being written on lost ground may go back to any state that it had meanwhile, or be gone if it was moving. If it was listed as set back, it may come from a set-aside copy that lagged a little more. A write that was sent after the loss ends that.
+     * Once sealed: an item that was being written on lost ground may go back to any state that it had meanwhile, or be gone if it was moving and its old ground outlasted the loss. If it was listed as set back, it may come from a set-aside copy that lagged a little more. A write that was sent after the loss ends that.
      */
     void setBack(Loss loss, Predicate<Place> lost) {
         List<State> meanwhile = new ArrayList<>(during(loss.since(), loss.until()));
@@ -149,7 +149,7 @@ final class Life {
         boolean written =
                 meanwhile.stream().anyMatch(state -> state.write != null && loss.threatens(state.write.call()));
         if (written && places.stream().anyMatch(lost)) {
-            if (places.size() > 1) {
+            if (places.size() > 1 && loss.ranges() != null) {
                 meanwhile.add(states.getFirst());
             }
             if (loss.setBack().contains(item)) {

@@ -60,6 +60,14 @@ class DoctoredLossesTest {
         assertThat(story.broken()).isEmpty();
     }
 
+    @Test
+    void anItemThatMovedBetweenSnapshotsMayNotVanish() {
+        story.write("a", FAR, ok(15, 16), 2);
+        story.events.addAll(List.of(layout(9, 0), new Loss(nanos(10), nanos(20), nanos(30), null, List.of())));
+        story.read(GET, ok(31, 32));
+        assertThat(story.broken()).containsExactly(DURABLE);
+    }
+
     @ParameterizedTest
     @CsvSource({"bikes/a, 8, true", "bikes/b, 8, false", "bikes/a, 6, false"})
     void onlyAListedItemGoesBackToBeforeTheRiskAndOnlyAsFarAsACopyLags(

@@ -12,23 +12,23 @@ import dev.meander.wire.Note;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.WireItem;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An item as it is stored and held in memory, laid out as in {@link Rows}. */
 public final class GroundRows {
     private GroundRows() {}
 
-    /** False for the rows that hold pages of notes. */
+    /** False for the rows that hold pages of notes, and for {@link KeptRows}. */
     public static boolean isItem(byte[] rowName) {
-        return !Notes.isPage(rowName);
+        return rowName[0] != 0;
     }
 
-    /** For a row that is no item. */
-    public static void forEachNote(Key key, byte[] row, Consumer<Note> action) {
+    /** For a row that is neither an item nor kept. Each note comes with the key of the row that it keeps, if any. */
+    public static void forEachNote(Key key, byte[] row, BiConsumer<Note, @Nullable Key> action) {
         NotePage page = new NotePage(key, row);
         for (int end = page.end(); end > 0; end = page.previous(end)) {
-            action.accept(page.toWire(end));
+            action.accept(page.toWire(end), page.keepsRow(end) ? page.origin(end) : null);
         }
     }
 

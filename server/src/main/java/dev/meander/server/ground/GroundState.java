@@ -65,9 +65,15 @@ public final class GroundState implements RangeState {
     private long lastNote;
     private long forgotten;
     private long floor;
+    private final long floorWhenLost;
 
     /** In the entry that is being applied. */
     private int forwardBytes;
+
+    /** Whether that entry asks for {@link KeptRows}. */
+    private boolean keeping;
+
+    private long keptBytes;
 
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link Newcomers}. */
     private boolean blind;
@@ -81,6 +87,7 @@ public final class GroundState implements RangeState {
         this.lastNote = meta.getMark();
         this.forgotten = meta.getForgotten();
         this.floor = meta.getFloor();
+        this.floorWhenLost = meta.getFloorWhenLost();
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
         this.pages = new Pages(span);
@@ -323,6 +330,7 @@ public final class GroundState implements RangeState {
         }
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
+        keeping = command.getSteps().getKeepDeparted();
         List<Change> steps = command.getSteps().getStepsList();
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
@@ -458,7 +466,12 @@ public final class GroundState implements RangeState {
             pages.put(cell, name, row, changes.number());
             return;
         }
-        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0));
+        boolean keep = keeping && !step.getArrive() && !step.getDeleted();
+        if (keep) {
+            changes.putRow(name.groundKey(cell), KeptRows.rowName(name, step.getVersion()), row);
+            keptBytes += row.length;
+        }
+        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep);
         departures.add(cell, name, row, step.getVersion());
         notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());
@@ -467,6 +480,7 @@ public final class GroundState implements RangeState {
     /** The floor stands in for the notes of the items that go. */
     private DropStepReply erase(LayerErasure erasure, Changes changes) {
         erasure.apply(span, index(), changes);
+        erasure.deleteKeptRows(notes, changes);
         floor = Math.max(floor, erasure.highestVersion());
         recount();
         return DropStepReply.newBuilder().setSpan(Wire.of(span)).build();
@@ -503,6 +517,7 @@ public final class GroundState implements RangeState {
                 .setMark(lastNote)
                 .setForgotten(forgotten)
                 .setFloor(floor)
+                .setFloorWhenLost(floorWhenLost)
                 .setNotesAtStart(notesAtStart)
                 .build();
     }
@@ -534,7 +549,7 @@ public final class GroundState implements RangeState {
             public void row(Key key, byte[] name, byte[] value) {
                 if (Notes.isPage(name)) {
                     loadedNotes.load(key, value);
-                } else {
+                } else if (GroundRows.isItem(name)) {
                     builder.add(key, name, value);
                     newest = Math.max(newest, Rows.version(value, 0));
                 }
@@ -607,6 +622,11 @@ public final class GroundState implements RangeState {
     @Override
     public long noteBytes() {
         return notes.memoryBytes();
+    }
+
+    @Override
+    public long keptBytes() {
+        return keptBytes;
     }
 
     @Override

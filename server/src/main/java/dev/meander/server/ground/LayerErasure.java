@@ -31,6 +31,16 @@ final class LayerErasure {
         return Collections.max(cuts.values());
     }
 
+    /** All of the layer's, since a note from after the cut may keep a row from before it. */
+    void deleteKeptRows(Notes notes, Changes changes) {
+        byte[] bytes = layer.getBytes(StandardCharsets.UTF_8);
+        notes.forEachAfter(0, NotePage.layerBit(bytes, 0, bytes.length), (page, end) -> {
+            if (page.keepsRow(end) && page.name(end).layer().equals(layer)) {
+                KeptRows.delete(page, end, changes);
+            }
+        });
+    }
+
     /** Throws the layer's whole tree away, and puts back the few items that have been written since their cut. */
     void apply(Span span, GroundIndex index, Changes changes) {
         boolean cull = index.count(layer) > index.count() / RangeState.CULL_ONE_IN;

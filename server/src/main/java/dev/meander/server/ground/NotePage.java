@@ -33,6 +33,8 @@ final class NotePage {
     private static final int NAME_BYTES = -2;
     private static final int FIELD_BYTES = 74;
     private static final long DELETED = -1;
+    /** Added to the name's length: see {@link KeptRows}. */
+    private static final int KEEPS_ROW = 1 << 15;
 
     /** Where it is stored. */
     final Key key;
@@ -77,10 +79,10 @@ final class NotePage {
     }
 
     int previous(int end) {
-        return end - FIELD_BYTES - bytes.getChar(end + NAME_BYTES);
+        return end - FIELD_BYTES - (bytes.getChar(end + NAME_BYTES) & ~KEEPS_ROW);
     }
 
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon) {
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
         reserve(name.bytes().length + FIELD_BYTES)
                 .put(name.bytes())
                 .putLong(number)
@@ -92,7 +94,7 @@ final class NotePage {
                 .putDouble(fromLon)
                 .putDouble(step.getLat())
                 .putDouble(step.getLon())
-                .putChar((char) name.bytes().length);
+                .putChar((char) (name.bytes().length | (keepsRow ? KEEPS_ROW : 0)));
         highestVersion = Math.max(highestVersion, step.getVersion());
         layerBits |= layerBit(end());
     }
@@ -124,6 +126,10 @@ final class NotePage {
         return bytes.getLong(end + HASH) == name.hash()
                 && bytes.getLong(end + CELL) == cell
                 && Arrays.equals(array(), previous(end), end - FIELD_BYTES, name.bytes(), 0, name.bytes().length);
+    }
+
+    boolean keepsRow(int end) {
+        return (bytes.getChar(end + NAME_BYTES) & KEEPS_ROW) != 0;
     }
 
     boolean isDeletion(int end) {

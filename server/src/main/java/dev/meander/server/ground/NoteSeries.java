@@ -93,10 +93,10 @@ final class NoteSeries {
     }
 
     /** Its number must be the highest yet. */
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon) {
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
         NotePage page = lastPage(number);
         int before = page.end();
-        page.add(number, name, step, fromLat, fromLon);
+        page.add(number, name, step, fromLat, fromLon, keepsRow);
         grew(page.end() - before);
         int bucket = bucket(step.getOrigin());
         highestByBucket[bucket] = Math.max(highestByBucket[bucket], step.getVersion());
@@ -129,6 +129,7 @@ final class NoteSeries {
             for (int end = page.end(); end > 0; end = page.previous(end)) {
                 if (page.number(end) <= number) {
                     highest = Math.max(highest, page.version(end));
+                    KeptRows.delete(page, end, changes);
                 } else {
                     kept.add(new Position(page, end));
                 }

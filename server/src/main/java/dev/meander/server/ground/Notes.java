@@ -33,7 +33,7 @@ final class Notes {
     }
 
     static boolean isPage(byte[] rowName) {
-        return rowName[0] == 0;
+        return rowName[0] == 0 && !KeptRows.isKept(rowName);
     }
 
     /** Rows come in key order. */
@@ -77,8 +77,8 @@ final class Notes {
     }
 
     /** Its number must be the highest yet. */
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon) {
-        series.getFirst().add(number, name, step, fromLat, fromLon);
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
+        series.getFirst().add(number, name, step, fromLat, fromLon, keepsRow);
     }
 
     /** Only those whose {@link NotePage#layerBit} is among these. */

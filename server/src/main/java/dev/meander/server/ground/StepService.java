@@ -143,6 +143,7 @@ public final class StepService {
             answer(replica, calls, StepReply.newBuilder());
             return;
         }
+        all.setKeepDeparted(services.version().current() >= KeptRows.SINCE_VERSION);
         Entry entry = new Entry(replica, calls);
         if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
             entry.lost();

@@ -85,6 +85,7 @@ public final class Leadership {
     private final ProposalBatcher batcher;
     private final Reconfigurer reconfigurer;
     private final Retention retention;
+    private final Vigil vigil;
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -117,6 +118,7 @@ public final class Leadership {
         this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, parts.host()::neighbour);
         this.splitPolicy = parts.host().newSplitPolicy(replica);
         this.freeze = new Freeze(replica, services.loop());
+        this.vigil = parts.vigil();
         this.retention = new Retention(replica, replica.state(), this::forget);
     }
 
@@ -304,6 +306,7 @@ public final class Leadership {
     private boolean forget(long mark) {
         return mayReshape()
                 && obstacle() == null
+                && (replica.kind() != RangeKind.GROUND || vigil.isOver())
                 && propose(Command.newBuilder().setForget(mark).build(), result -> {}, () -> {});
     }
 

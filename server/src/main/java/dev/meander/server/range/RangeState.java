@@ -158,6 +158,11 @@ public interface RangeState {
         return 0;
     }
 
+    /** The rows that this state has put on the disk for its notes since it was made, be they still there or not. */
+    default long keptBytes() {
+        return 0;
+    }
+
     /** Says that these keys, which rise, are about to be split off, the highest first. */
     default void beginSplit(List<Key> cuts, Changes changes) {}
 

@@ -19,6 +19,7 @@ interface ReplicaHost {
             ProposalBatcher batcher,
             Syncs syncs,
             LogRoom logRoom,
+            Vigil vigil,
             ReplicaScheduler scheduler,
             Store store,
             Memory memory,

@@ -105,6 +105,7 @@ public final class Replicas {
                 batcher,
                 syncs,
                 logRoom,
+                new Vigil(services, table),
                 scheduler,
                 persistence,
                 residency,

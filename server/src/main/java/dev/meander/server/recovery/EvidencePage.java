@@ -8,6 +8,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
+import dev.meander.server.ground.KeptRows;
 import dev.meander.server.home.HomeRow;
 import dev.meander.server.home.LayerCuts;
 import dev.meander.storage.Disk;
@@ -21,6 +22,7 @@ import dev.meander.wire.WireItem;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a range's stored rows into one page of what they say of each item. May run on the disk's thread. */
 final class EvidencePage implements Disk.RowReader {
@@ -43,6 +45,7 @@ final class EvidencePage implements Disk.RowReader {
         cuts = new LayerCuts(meta.getCutsList());
         room = pageBytes;
         page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
+        page.setFloorWhenLost(meta.getFloorWhenLost());
     }
 
     RecoveryReply.Builder page() {
@@ -57,6 +60,8 @@ final class EvidencePage implements Disk.RowReader {
         }
         if (RangeKind.of(key) == RangeKind.HOME) {
             addHome(name, HomeRow.decode(ByteBuffer.wrap(value)));
+        } else if (KeptRows.isKept(name)) {
+            return;
         } else if (!GroundRows.isItem(name)) {
             GroundRows.forEachNote(key, value, this::addNote);
         } else if (homes.contains(Key.home(key.hash()))) {
@@ -90,10 +95,11 @@ final class EvidencePage implements Disk.RowReader {
         }
     }
 
-    private void addNote(Note note) {
+    private void addNote(Note note, @Nullable Key kept) {
         if (homes.contains(ItemName.of(note.getName()).homeKey())) {
             Evidence.Kind kind = note.getDeleted() ? Evidence.Kind.DELETED : Evidence.Kind.MOVED;
-            add(evidence(kind, note.getName(), note.getVersion()));
+            Evidence.Builder evidence = evidence(kind, note.getName(), note.getVersion());
+            add(kept == null ? evidence : evidence.setKeptAt(kept.cell()).setCell(note.getToCell()));
         }
     }
 

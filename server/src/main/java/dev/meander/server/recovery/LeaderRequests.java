@@ -13,6 +13,7 @@ import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
+import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +74,7 @@ final class LeaderRequests {
         Call call = new Call(request, replica, leader, reply);
         switch (request.getBodyCase()) {
             case HOLD -> call.hold();
-            case SCAN -> leader.confirm(() -> services.loop().execute(call::scan), call::notLeader);
+            case SCAN, RECALL -> leader.confirm(() -> services.loop().execute(call::scan), call::notLeader);
             case STEPS -> call.step();
             case MEND -> call.mend();
             case ENROLL -> call.enroll();
@@ -124,12 +126,20 @@ final class LeaderRequests {
             } else {
                 int pageBytes = (int) Math.min(
                         MAX_PAGE_BYTES, CHUNKS_PER_PAGE * services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
-                EvidencePage rows =
-                        new EvidencePage(request, span, replica.state().meta(), pageBytes);
-                RangeHint hint = replica.hint();
-                replicas.read(
-                        replica, rows, () -> RecoveryService.answer(rows.page().setRange(hint), reply), this::later);
+                if (request.hasRecall()) {
+                    RecallPage rows = new RecallPage(request, span, pageBytes);
+                    read(rows, rows::page);
+                } else {
+                    EvidencePage rows =
+                            new EvidencePage(request, span, replica.state().meta(), pageBytes);
+                    read(rows, rows::page);
+                }
             }
+        }
+
+        private void read(Disk.RowReader rows, Supplier<RecoveryReply.Builder> page) {
+            RangeHint hint = replica.hint();
+            replicas.read(replica, rows, () -> RecoveryService.answer(page.get().setRange(hint), reply), this::later);
         }
 
         void step() {

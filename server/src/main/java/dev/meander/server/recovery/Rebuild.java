@@ -8,6 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.ground.KeptRows;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
@@ -82,11 +83,16 @@ final class Rebuild {
         RangeState.Loader loader = state.loader();
         Changes rows = new Changes();
         List<Span> damaged = new ArrayList<>();
+        KeptRows.Orphans orphans = new KeptRows.Orphans();
+        boolean ground = RangeKind.of(span.start()) == RangeKind.GROUND;
         Disk.RowReader both = new Disk.RowReader() {
             @Override
             public void row(Key key, byte[] name, byte[] value) {
                 rows.putRow(key, name, value);
                 loader.row(key, name, value);
+                if (ground) {
+                    orphans.row(key, name, value);
+                }
             }
 
             @Override
@@ -112,6 +118,7 @@ final class Rebuild {
                 return;
             }
             loader.install();
+            orphans.delete(rows);
             changes.addAll(rows);
             states.put(span.start(), state);
             load(records, loaded);

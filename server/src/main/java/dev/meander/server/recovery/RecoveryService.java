@@ -221,12 +221,15 @@ public final class RecoveryService {
     }
 
     /** A step that the lost range had taken, and that comes again late, must not pass for new: hence the floor. */
-    private static List<RangeMeta> firstMetas(RecoveryRequest.Revive revive, List<RangeMeta> copied) {
+    private List<RangeMeta> firstMetas(RecoveryRequest.Revive revive, List<RangeMeta> copied) {
         List<RangeMeta> metas = new ArrayList<>();
         for (int i = 0; i < copied.size(); i++) {
             RangeMeta.Builder meta = copied.get(i).toBuilder();
+            boolean recordsLoss = services.version().current() > 1;
             switch (RangeKind.of(revive.getRanges(i))) {
-                case GROUND -> meta.setFloor(Math.max(meta.getFloor(), revive.getFloor()));
+                case GROUND ->
+                    meta.setFloorWhenLost(recordsLoss ? meta.getFloor() : 0)
+                            .setFloor(Math.max(meta.getFloor(), revive.getFloor()));
                 case CONTROL -> meta.addAllRoster(revive.getRosterList());
                 case HOME -> {}
             }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,7 +37,9 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the homes with the ground, and mends what differs. It takes the names in passes, a stretch of the home keys
@@ -119,13 +122,38 @@ final class Reconciler {
                 .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
                 .map(Suspect::name)
                 .toList();
-        return Rescue.search(session, harmed, passBytes / 2).thenCompose(rescue -> {
-            Map<Boolean, List<Suspect>> covered =
-                    suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
-            List<Suspect> later = requireNonNull(covered.get(false));
-            return mend(homes, requireNonNull(covered.get(true)), rescue.found(), mended)
-                    .thenComposeAsync(_ -> mend(homes, later, mended), session.loop);
-        });
+        return Rescue.search(session, harmed, passBytes / 2)
+                .thenCompose(rescue -> recall(suspects, rescue))
+                .thenCompose(rescue -> {
+                    Map<Boolean, List<Suspect>> covered =
+                            suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
+                    List<Suspect> later = requireNonNull(covered.get(false));
+                    return mend(homes, requireNonNull(covered.get(true)), rescue.found(), mended)
+                            .thenComposeAsync(_ -> mend(homes, later, mended), session.loop);
+                });
+    }
+
+    /** Adds the rows that the ground has kept of items which had left it. */
+    private CompletableFuture<Rescue> recall(List<Suspect> suspects, Rescue rescue) {
+        List<Place> notes = suspects.stream()
+                .filter(suspect -> rescue.covers(suspect.name()))
+                .map(Suspect::keptRow)
+                .filter(Objects::nonNull)
+                .toList();
+        return send(
+                        Span.GROUND,
+                        notes,
+                        note -> ItemName.of(note.getName()).groundKey(note.getCell()),
+                        (key, batch) -> session.askLeader(
+                                        key,
+                                        RecoveryRequest.newBuilder()
+                                                .setRecall(RecoveryRequest.Recall.newBuilder()
+                                                        .addAllNotes(batch)))
+                                .thenApply(page -> {
+                                    page.getFoundList().forEach(rescue::add);
+                                    return page;
+                                }))
+                .thenApply(_ -> rescue);
     }
 
     private CompletableFuture<Void> mend(
@@ -189,7 +217,11 @@ final class Reconciler {
     }
 
     /** An item that something must be done or said about. */
-    private record Suspect(List<Evidence> evidence, long homeMark, Verdict verdict) {
+    private record Suspect(
+            List<Evidence> evidence,
+            long homeMark,
+            Verdict verdict,
+            @Nullable Place keptRow) {
         ByteString name() {
             return evidence.getFirst().getName();
         }
@@ -219,16 +251,17 @@ final class Reconciler {
     /** The pass's items that something must be done about. The homes are read before the ground. */
     private CompletableFuture<List<Suspect>> judge(Pass pass) {
         TreeMap<Key, Long> marks = new TreeMap<>();
+        ToLongFunction<Key> markAt =
+                key -> requireNonNull(marks.floorEntry(key)).getValue();
         return scan(pass.homes(), pass, marks)
-                .thenCompose(_ -> scan(Span.GROUND, pass, new TreeMap<>()))
+                .thenCompose(_ -> scan(Span.GROUND, pass, marks))
                 .thenApply(_ -> {
                     List<Suspect> suspects = new ArrayList<>();
                     pass.take().forEach((name, evidence) -> {
-                        long mark =
-                                requireNonNull(marks.floorEntry(name.homeKey())).getValue();
+                        long mark = markAt.applyAsLong(name.homeKey());
                         Verdict verdict = Verdict.of(evidence, mark, revived);
                         if (verdict.changesAnything() || verdict.harm() != Verdict.Harm.NONE) {
-                            suspects.add(new Suspect(evidence, mark, verdict));
+                            suspects.add(new Suspect(evidence, mark, verdict, verdict.keptRow(evidence, markAt)));
                         }
                     });
                     return suspects;
@@ -253,7 +286,9 @@ final class Reconciler {
                             pass.add(each);
                             highestVersion = Math.max(highestVersion, each.getVersion());
                         }
-                        marks.put(rest.start(), page.getMark());
+                        // A revival raises the floor, which then tells nothing of the notes.
+                        boolean raised = Span.GROUND.contains(rest.start()) && revived.contains(rest.start());
+                        marks.put(rest.start(), raised ? page.getFloorWhenLost() : page.getMark());
                         highestVersion = Math.max(highestVersion, page.getMark());
                         if (!page.getAfterName().isEmpty()) {
                             resumeAfter.put(next, page.getAfterName());

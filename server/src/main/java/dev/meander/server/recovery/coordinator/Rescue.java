@@ -66,7 +66,8 @@ final class Rescue {
         return limit == null || ORDER.compare(name, limit) < 0;
     }
 
-    private void add(Change found) {
+    /** Also for what is found elsewhere. */
+    void add(Change found) {
         Change known = newest.get(found.getName());
         if (covers(found.getName()) && (known == null || known.getVersion() < found.getVersion())) {
             newest.put(found.getName(), found);

@@ -1,5 +1,6 @@
 package dev.meander.server.recovery.coordinator;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.ground.StepService;
@@ -9,6 +10,7 @@ import dev.meander.wire.Evidence;
 import dev.meander.wire.Place;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +89,35 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
                 ? deletedSince ? Harm.NONE : Harm.LOST
                 : winner.getVersion() < latest ? Harm.SET_BACK : Harm.NONE;
         return new Verdict(departures, right ? null : row, harm, winner == null ? deleted : winner.getVersion() + 1);
+    }
+
+    /**
+     * The note whose kept row may be better than what is left, if there is one.
+     *
+     * @param forgotten the highest version of a note that may have been forgotten at a key of the ground
+     */
+    @Nullable
+    Place keptRow(List<Evidence> evidence, ToLongFunction<Key> forgotten) {
+        Evidence home = newest(evidence, Evidence.Kind.HOME);
+        Evidence note = evidence.stream()
+                .filter(Evidence::hasKeptAt)
+                .max(Comparator.comparingLong(Evidence::getVersion))
+                .orElse(null);
+        // Only a home that lists the item can say that it should exist.
+        if (home == null || home.getCell() == HomeRow.NOWHERE || note == null || note.getVersion() <= wanted) {
+            return null;
+        }
+        boolean gone = row != null && row.getCell() == HomeRow.NOWHERE;
+        // Ground that has forgotten later notes did get the item, and may have forgotten its delete too.
+        boolean outlived =
+                forgotten.applyAsLong(ItemName.of(note.getName()).groundKey(note.getCell())) >= note.getVersion();
+        return outlived || (harm == Harm.NONE && !gone)
+                ? null
+                : Place.newBuilder()
+                        .setName(note.getName())
+                        .setCell(note.getKeptAt())
+                        .setVersion(note.getVersion())
+                        .build();
     }
 
     /** A patch is only part of an item. It needs the rest where it starts, unless it has arrived. */

@@ -1,0 +1,272 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Hit;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.server.ground.GroundRows;
+import dev.meander.server.ground.KeptRows;
+import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.OrderBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In most of these, bikes leave Paris for Sydney after the snapshots of Sydney's disks, and before those of the disks of Paris. */
+class SnapshotMoversScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+    private static final Point SYDNEY = new Point(-33.87, 151.21);
+    private static final int BIKES = 6;
+
+    private final Map<Machine, DiskImage> snapshots = new LinkedHashMap<>();
+    private Stage stage;
+    private List<Machine> early;
+    private List<Machine> late;
+
+    @Test
+    void aRestoreFromSnapshotsKeepsAnItemThatMovedBetweenThem() {
+        stage = new Stage(1, 6, Map.of("merge.after-ms", "600000"));
+        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(5 * SECONDS);
+        early = stage.cluster.machines.subList(0, 3);
+        late = stage.cluster.machines.subList(3, 6);
+        stage.place(Stage.key(bike(0), SYDNEY), early);
+        stage.place(Stage.key(bike(0), PARIS), late);
+        stage.world.runFor(2 * SECONDS);
+
+        early.forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
+        stage.put(bike(0), SYDNEY);
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        snapshots.forEach(Machine::restore);
+        stage.cluster.machines.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+
+        SimClient.Result all = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
+        assertThat(all.error()).isNull();
+        assertThat(all.hits()).as("the item, at either place").hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 120", "true, 120"})
+    void anItemThatNoDiskHasAtEitherPlaceIsSetBack(boolean homesAreEarly, int secondsUntilRecovery) {
+        arrange(homesAreEarly);
+        Map<Name, Hit> before = everything();
+        snapshot(early);
+        moveAll();
+        restore();
+        stage.world.runFor(secondsUntilRecovery * SECONDS);
+        assertThat(stage.cluster.machines)
+                .flatMap(machine -> machine.drive.image.rows(Span.GROUND).keySet())
+                .noneMatch(row -> GroundRows.isItem(row.name));
+
+        Findings findings = new Operator(stage.cluster).recover();
+
+        assertThat(findings.gone().count()).isZero();
+        assertThat(findings.setBack().count()).isEqualTo(BIKES);
+        assertThat(everything())
+                .containsOnlyKeys(before.keySet())
+                .allSatisfy((name, hit) -> assertThat(hit.item())
+                        .usingRecursiveComparison()
+                        .ignoringFields("version")
+                        .isEqualTo(before.get(name).item()));
+        assertThat(new Operator(stage.cluster).look().needsRecovery()).isFalse();
+        stage.world.runFor(70 * SECONDS);
+        assertThat(keptRows()).isZero();
+    }
+
+    /** All servers restart, Sydney's with empty disks. Paris serves on while the operator takes some minutes. */
+    @Test
+    void groundThatServesKeepsTheRowsUntilTheRecovery() {
+        arrange(false);
+        moveAll();
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        early.forEach(Machine::wipe);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(120 * SECONDS);
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(PARIS, 1)))
+                        .error())
+                .isNull();
+
+        assertThat(new Operator(stage.cluster).recover().setBack().count()).isEqualTo(BIKES);
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void anItemThatItsHomeHasDeletedSinceStaysDeleted() {
+        arrange(false);
+        snapshot(early);
+        moveAll();
+        delete(bike(0));
+        restore();
+        new Operator(stage.cluster).recover();
+        assertThat(everything()).hasSize(BIKES - 1).doesNotContainKey(bike(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDroppedLayerStaysDropped(boolean homesAreEarly) {
+        arrange(homesAreEarly);
+        snapshot(early);
+        moveAll();
+        List<Name> dropped = new ArrayList<>();
+        List<Name> all = IntStream.range(0, BIKES).mapToObj(Stage::bike).toList();
+        stage.client.drop(all, () -> dropped.addAll(all));
+        stage.cluster.await("the drop", 30, () -> !dropped.isEmpty());
+        restore();
+        new Operator(stage.cluster).recover();
+        assertThat(everything()).isEmpty();
+    }
+
+    /** Paris and the homes go back to just after the move. Sydney goes on, and may have forgotten the delete's note. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 70})
+    void anItemThatWasDeletedAtItsNewPlaceStaysDeleted(int secondsLater) {
+        arrange(false);
+        moveAll();
+        stage.world.runFor(2 * SECONDS);
+        snapshot(late);
+        delete(bike(0));
+        stage.world.runFor(secondsLater * SECONDS);
+        restore();
+        new Operator(stage.cluster).recover();
+        assertThat(everything()).hasSize(BIKES - 1).doesNotContainKey(bike(0));
+    }
+
+    @Test
+    void keptRowsAreOnlyOfMovesToOtherRangesAndGoWithTheirNotes() {
+        arrange(false);
+        stage.put(bike(0), new Point(48.851, 2.35));
+        delete(bike(1));
+        stage.put(bike(2), SYDNEY);
+        stage.put(bike(3), SYDNEY);
+        stage.split(Stage.key(bike(2), PARIS));
+        stage.world.runFor(10 * SECONDS);
+        assertThat(keptRows()).isEqualTo(2 * 3);
+        stage.world.runFor(60 * SECONDS);
+        assertThat(keptRows()).isZero();
+    }
+
+    /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noItemIsLostWhereverAndWheneverItMoves(long seed) {
+        stage = new Stage(seed, 6 + (int) (seed % 4), Map.of("range.max-items", "16"));
+        stage.populate(100);
+        stage.world.runFor(10 * SECONDS);
+        Details patch = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
+        long end = stage.world.now() + 8 * SECONDS;
+        stage.cluster.machines.forEach(
+                machine -> stage.world.after(stage.world.between(1, 8 * SECONDS), () -> snapshot(List.of(machine))));
+        while (stage.world.now() <= end) {
+            Name name = bike(stage.world.random().nextInt(100));
+            Edit edit = stage.world.chance(0.5)
+                    ? Edit.put(name, stage.town.place())
+                    : new Edit(name, stage.town.place(), 0, Condition.NONE, patch);
+            stage.client.write(List.of(edit), _ -> {});
+            stage.world.runFor(SECONDS / 50);
+        }
+        restore();
+
+        assertThat(new Operator(stage.cluster).recover().gone().first()).isEmpty();
+        assertThat(everything()).hasSize(100);
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("snapshot.seeds", 8));
+    }
+
+    private void arrange(boolean homesAreEarly) {
+        stage = new Stage(1, 6, Map.of("merge.after-ms", "600000"));
+        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
+        IntStream.range(0, BIKES).forEach(number -> stage.put(bike(number), PARIS));
+        stage.world.runFor(5 * SECONDS);
+        early = stage.cluster.machines.subList(0, 3);
+        late = stage.cluster.machines.subList(3, 6);
+        stage.cluster.network.setCensor(message -> message.getControl().hasOrders()
+                ? message.toBuilder()
+                        .setControl(ControlRequest.newBuilder().setOrders(OrderBatch.getDefaultInstance()))
+                        .build()
+                : message);
+        stage.rest();
+        stage.place(Stage.key(bike(0), SYDNEY), early);
+        stage.place(Stage.key(bike(0), PARIS), late);
+        stage.place(Key.CONTROL, late);
+        stage.cluster
+                .ranges(Span.HOMES)
+                .forEach(home -> stage.place(Wire.span(home).start(), homesAreEarly ? early : late));
+        stage.world.runFor(2 * SECONDS);
+    }
+
+    /** By puts and by patches. */
+    private void moveAll() {
+        Details patch = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
+        for (int number = 0; number < BIKES; number++) {
+            Edit edit = number % 2 == 0
+                    ? Edit.put(bike(number), SYDNEY)
+                    : new Edit(bike(number), SYDNEY, 0, Condition.NONE, patch);
+            assertThat(stage.client.writeNow(edit).error()).isNull();
+        }
+    }
+
+    private void delete(Name name) {
+        assertThat(stage.client
+                        .writeNow(new Edit(name, null, 0, Condition.NONE))
+                        .error())
+                .isNull();
+    }
+
+    private void snapshot(List<Machine> machines) {
+        machines.forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
+    }
+
+    /** A change that is still pending would be repeated, so there is time for the homes to log all as done. */
+    private void restore() {
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.network.setCensor(message -> message);
+        snapshots.forEach(Machine::restore);
+        stage.cluster.machines.forEach(Machine::start);
+    }
+
+    private long keptRows() {
+        return stage.cluster.machines.stream()
+                .flatMap(machine -> machine.drive.image.rows(Span.GROUND).keySet().stream())
+                .filter(row -> KeptRows.isKept(row.name))
+                .count();
+    }
+
+    private Map<Name, Hit> everything() {
+        SimClient.Result all = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
+        assertThat(all.error()).isNull();
+        return all.hits().stream().collect(toMap(hit -> Name.of(hit.item()), hit -> hit));
+    }
+}
