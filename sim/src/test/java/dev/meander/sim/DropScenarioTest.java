@@ -22,6 +22,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Drop;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -234,7 +236,6 @@ class DropScenarioTest {
                 .containsExactly(spared.id());
     }
 
-    /** The copy that is revived cannot show that the drop had not ended, and that the layer was not filled again. */
     @Test
     void aDropWhoseOwnHomeIsLostAndRecoveredIsWholeOrNothing() {
         Stage stage = withDistantHome(1);
@@ -253,9 +254,126 @@ class DropScenarioTest {
         stage.world.runFor(15 * World.SECONDS);
 
         long left = call(stage, client -> client.count("bikes")).join();
+        assertThat(left).as("bikes that are left").isIn(0L, (long) BIKES);
+    }
+
+    /** A patch lifts its item above the drop's stamp, so only a cut of the usual kind takes it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"own", "distant"})
+    void aDropThatOutlastsARecoveryAlsoTakesWhatWasPatchedMeanwhile(String lost) {
+        Stage stage = withHeldUpDrop();
+        patchAll(stage);
+        passRetention(stage);
+        loseMajority(stage, stage.cluster.machines.subList(lost.equals("own") ? 0 : 3, 6));
+
+        assertEmptied(stage);
+    }
+
+    /** The distant home has forgotten a later drop, so it cannot tell by itself that it never saw this one. */
+    @Test
+    void aDropThatOneOfAnotherLayerHasPassedAlsoTakesWhatWasPatchedMeanwhile() {
+        Stage stage = withHeldUpDrop();
+        call(stage, client -> client.dropLayer("lockers")).join();
+        patchAll(stage);
+        passRetention(stage);
+        loseSteps(stage, _ -> false);
+
+        assertEmptied(stage);
+    }
+
+    @Test
+    void aDropIsFinishedThoughEveryHomeHasBeenRevived() {
+        Stage stage = withHeldUpDrop();
+        patchAll(stage);
+        passRetention(stage);
+        stage.cluster.machines.subList(0, 2).forEach(machine -> machine.stop(true));
+        loseMajority(stage, stage.cluster.machines.subList(3, 6));
+
+        assertEmptied(stage);
+    }
+
+    /** The revived homes cannot tell such an item from one that was put after the drop had ended. */
+    @Test
+    void aDropThatRevivedHomesHaveYetToHearOfTakesWhatIsPatchedAfterTheRecovery() {
+        Stage stage = withHeldUpDrop();
+        passRetention(stage);
+        Stream.of(0, 1, 3, 4).map(stage.cluster.machines::get).forEach(machine -> machine.stop(true));
+        loseSteps(stage, _ -> true);
+        new Operator(stage.cluster).recover();
+        patchAll(stage);
+        loseSteps(stage, _ -> false);
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
         KnownIssue.shows(
                 "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isIn(0L, (long) BIKES));
+                () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
+    /** Its own home goes back to the cut, long after the drop has ended and the layer has been filled again. */
+    @Test
+    void aDropThatARecoveryBringsBackSparesWhatWasPutAfterItsEnd() {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(Key.FIRST, machines.subList(3, 6));
+        DiskImage copy = machines.get(2).drive.image.copy();
+        loseSteps(stage, _ -> false);
+        assertEmptied(stage);
+        stage.populate(BIKES);
+        passRetention(stage);
+
+        machines.forEach(machine -> machine.stop(true));
+        machines.subList(0, 2).forEach(Machine::wipe);
+        machines.get(2).restore(copy);
+        machines.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);
+    }
+
+    /** The layer's own home has cut, and the distant one hears nothing of that. The planner leaves both where they are. */
+    private static Stage withHeldUpDrop() {
+        Stage stage = withDistantHome(1);
+        stage.cluster.network.setCensor(message -> message.getControl().hasOrders()
+                        || message.getDropStep().getStep().getDrop().getLayer().equals("bikes")
+                ? Message.getDefaultInstance()
+                : message);
+        assertThat(call(stage, client -> client.dropLayer("bikes"))).isCompletedExceptionally();
+        return stage;
+    }
+
+    /** Those that the drop has not reached yet. */
+    private static void patchAll(Stage stage) {
+        Details move = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
+        assertThat(IntStream.range(0, BIKES)
+                        .mapToObj(number -> new Edit(bike(number), stage.town.place(), 0, Condition.NONE, move))
+                        .filter(edit -> stage.client.writeNow(edit).saved())
+                        .count())
+                .isPositive();
+    }
+
+    /** Homes forget only while they take writes. */
+    private static void passRetention(Stage stage) {
+        for (int i = 0; i < 400; i++) {
+            stage.put(new Name("lockers", "l" + i % BIKES), stage.town.place());
+            stage.world.runFor(100 * MILLIS);
+        }
+    }
+
+    /** The first two of these are lost. The drop's steps pass again only then. */
+    private static void loseMajority(Stage stage, List<Machine> holders) {
+        holders.subList(0, 2).forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * World.SECONDS);
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
+    }
+
+    private static void assertEmptied(Stage stage) {
+        stage.world.runFor(15 * World.SECONDS);
+        assertThat(call(stage, client -> client.count("bikes")).join()).isZero();
+        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
+                .noneMatch(hit -> hit.item().layer().equals("bikes"));
     }
 
     /** Some bikes have their home on servers that have no part in running the layer's drops. */

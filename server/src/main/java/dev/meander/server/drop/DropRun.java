@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Takes one drop through its three steps, each over all ranges of a kind before the next. The layer's own home goes first. */
 final class DropRun {
@@ -92,7 +93,7 @@ final class DropRun {
         if (home.isOvertaken(drop)) {
             overtaken = true;
             report();
-            if (home.mayOnlyAsk()) {
+            if (home.tracksCuts()) {
                 cut(others);
             } else {
                 ended = true;
@@ -111,11 +112,14 @@ final class DropRun {
                         renews && !before.isEmpty()
                                 ? before.floorEntry(from).getValue().getMark()
                                 : 0)
+                .setTracked(isCutting() && first.getTracked())
                 .build();
         new Round(DropStep.Kind.CUT, step, homes, cuts::put, () -> {
                     List<Span> missed = homes(false);
                     if (renews && !missed.isEmpty()) {
                         after(POLL_NANOS, () -> cutFirst(missed));
+                    } else if (!missed.isEmpty() && home.tracksCuts() && anyCut(cut -> cut.getCleared() == 0)) {
+                        backdate(missed);
                     } else {
                         erase();
                     }
@@ -123,9 +127,25 @@ final class DropRun {
                 .advance();
     }
 
+    /** The drop has begun, and nobody can tell whether these homes have had their cuts. */
+    private void backdate(List<Span> homes) {
+        DropStep step = step(DropStep.Kind.CUT)
+                .setBackdated(true)
+                .setTracked(anyCut(cut -> cut.getCleared() == 0 && cut.getTracked()))
+                .build();
+        new Round(DropStep.Kind.CUT, _ -> step, homes, cuts::put, this::erase).advance();
+    }
+
+    private boolean anyCut(Predicate<Cut> test) {
+        return cuts.values().stream()
+                .filter(DropStepReply::hasCut)
+                .map(DropStepReply::getCut)
+                .anyMatch(test);
+    }
+
     /** Only until the layer's own home clears the drop may other homes make a cut. */
     private boolean isCutting() {
-        return first.getVersion() != 0 && first.getCleared() == 0;
+        return first.getVersion() != 0 && first.getCleared() == 0 && !first.getBackdated();
     }
 
     private void erase() {
@@ -189,6 +209,7 @@ final class DropRun {
         return DropStep.newBuilder()
                 .setKind(kind)
                 .setDrop(drop)
+                .setTracked(kind == DropStep.Kind.CLEAR && home.tracksCuts())
                 .setEndsRestore(RestoreFence.isEndedByDrop(drop.getLayer(), services));
     }
 
@@ -225,7 +246,7 @@ final class DropRun {
             // Only a caller that still waits goes on under the new name.
             return Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(home.nameAgain()));
         }
-        if (done && !homes(false).isEmpty()) {
+        if (done && (!homes(false).isEmpty() || anyCut(Cut::getBackdated))) {
             return Wire.failed(Failure.Code.CONFLICT, "it took longer to reach a home than notes.retention-ms");
         }
         return Message.newBuilder()
@@ -286,10 +307,11 @@ final class DropRun {
                 Part part = waiting.remove();
                 calling++;
                 long began = services.loop().nanos();
+                DropStep step = stepFrom.apply(part.span.start());
                 DropStepRequest.Builder request = DropStepRequest.newBuilder()
                         .setKey(Wire.of(part.span.start()))
-                        .setStep(stepFrom.apply(part.span.start()))
-                        .setOnlyAsk(kind == DropStep.Kind.CUT && !isCutting())
+                        .setStep(step)
+                        .setOnlyAsk(kind == DropStep.Kind.CUT && !isCutting() && !step.getBackdated())
                         .setSender(services.node());
                 calls.call(
                         part.span.start(),

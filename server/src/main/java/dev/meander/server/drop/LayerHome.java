@@ -27,8 +27,8 @@ record LayerHome(Services services, Replica replica, Leadership leader, Reservat
                 && replica.span().contains(LayerNames.homeKey(layer));
     }
 
-    /** Whether no server would take a question about a cut for an order to make one. */
-    boolean mayOnlyAsk() {
+    /** Whether all servers know tracked and backdated cuts, and none would take a question about a cut for an order. */
+    boolean tracksCuts() {
         return services.version().current() >= RENEWS_CUTS;
     }
 

@@ -30,5 +30,17 @@
  *       not cleared after that, the cut is asked for again <em>since</em> that version. Any cut of the drop is cleared
  *       under a higher one, so the home can once more tell a repeat.
  * </ul>
+ *
+ * <p>A recovery may revive the first home with a cut that it had long cleared, or without one. It then vouches for nothing,
+ * and two other rules finish the drop.
+ *
+ * <ul>
+ *   <li>Each home keeps the highest stamp of the drops whose cuts it has forgotten, or may have lost when it was revived
+ *       itself. A drop above that is new to it.
+ *   <li>A home that still cannot tell makes a <em>backdated</em> cut: at the drop's stamp, or at the end of the copy that
+ *       it was revived from, if the drop was new to that. An earlier cut of the drop has taken all of that,
+ *       so this does no harm twice. It spares what has been written since, so the drop is not reported
+ *       as a success.
+ * </ul>
  */
 package dev.meander.server.drop;

@@ -104,7 +104,7 @@ public final class HomeState implements RangeState {
         this.highestVersion = meta.getMark();
         this.expiring = meta.getExpiring();
         this.forgotten = meta.getForgotten();
-        this.cuts = new LayerCuts(meta.getCutsList());
+        this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
@@ -305,12 +305,24 @@ public final class HomeState implements RangeState {
     private void take(DropStep step, Changes changes) {
         Drop drop = step.getDrop();
         Cut cut = cuts.of(drop);
-        if (step.getKind() == DropStep.Kind.CUT && wouldCut(drop, step.getSince())) {
+        if (step.getBackdated()) {
+            if (cut == null) {
+                long version = cuts.backdatedVersion(step);
+                highestVersion = Math.max(highestVersion, version);
+                cuts.put(Cut.newBuilder()
+                        .setDrop(drop)
+                        .setVersion(version)
+                        .setBackdated(true)
+                        .build());
+            }
+        } else if (step.getKind() == DropStep.Kind.CUT
+                && (wouldCut(drop, step.getSince()) || (step.getTracked() && cuts.isNew(drop)))) {
             long version = nextVersion(Math.max(step.getClock(), drop.getStamp() + 1));
             cuts.put(Cut.newBuilder()
                     .setDrop(drop)
                     .setVersion(version)
                     .setFirst(step.getFirst())
+                    .setTracked(step.getFirst() || step.getTracked())
                     .build());
             if (step.getEndsRestore()) {
                 fence.end(version);
@@ -328,6 +340,7 @@ public final class HomeState implements RangeState {
             cuts.put(cut.toBuilder()
                     .setCleared(nextVersion(0))
                     .setDeleted(clearing.items)
+                    .setTracked(step.getTracked())
                     .build());
             rows.changedBefore(highestVersion);
         }
@@ -488,7 +501,9 @@ public final class HomeState implements RangeState {
                             row.liveReceipts(forgotten, sweep)),
                     changes);
         }
-        cuts.distrust();
+        if (mend.getSetBack()) {
+            cuts.setBack(mend.getMark());
+        }
         rows.changedBefore(nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
     }
@@ -543,13 +558,12 @@ public final class HomeState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return fence.describe(RangeMeta.newBuilder())
+        return cuts.describe(fence.describe(RangeMeta.newBuilder()))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(highestVersion)
                 .setExpiring(expiring)
                 .setForgotten(forgotten)
-                .addAllCuts(cuts.all())
                 .addAllPending(pending.all().stream().map(each -> each.change).toList())
                 .build();
     }

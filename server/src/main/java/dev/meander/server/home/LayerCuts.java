@@ -5,6 +5,8 @@ import com.google.common.collect.ListMultimap;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.RangeMeta;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,37 @@ public final class LayerCuts {
 
     private final ListMultimap<String, Cut> byLayer = LinkedListMultimap.create();
 
-    public LayerCuts(List<Cut> cuts) {
-        cuts.forEach(this::put);
+    /** See {@code RangeMeta.forgotten_drop}. */
+    private long forgottenDrop;
+
+    private final long markWhenLost;
+    private final long forgottenDropWhenLost;
+
+    public LayerCuts(RangeMeta meta) {
+        markWhenLost = meta.getMarkWhenLost();
+        forgottenDropWhenLost = meta.getForgottenDropWhenLost();
+        meta.getCutsList().forEach(this::put);
+        forgottenDrop = meta.getForgottenDrop();
+    }
+
+    RangeMeta.Builder describe(RangeMeta.Builder meta) {
+        return meta.addAllCuts(all())
+                .setForgottenDrop(forgottenDrop)
+                .setMarkWhenLost(markWhenLost)
+                .setForgottenDropWhenLost(forgottenDropWhenLost);
+    }
+
+    /** Of a tracked drop: whether this home has never cut for it, nor for a later one of the layer. */
+    boolean isNew(Drop drop) {
+        return drop.getStamp() > Math.max(forgottenDrop, upTo(drop.getLayer()));
+    }
+
+    /** If the copy that this home was revived from had not cut for the drop, any cut that was lost came after all that it holds. */
+    long backdatedVersion(DropStep step) {
+        Drop drop = step.getDrop();
+        boolean newWhenLost =
+                step.getTracked() && drop.getStamp() > Math.max(forgottenDropWhenLost, upTo(drop.getLayer()));
+        return Math.max(drop.getStamp(), newWhenLost ? markWhenLost : 0);
     }
 
     /** The receipts of the dropped rows go with them up to this version, and later ones expire as usual. */
@@ -72,8 +103,12 @@ public final class LayerCuts {
         return byLayer.values().stream().filter(cut -> cut.getCleared() == 0).map(Cut::getDrop);
     }
 
-    /** After a recovery a cut may stand uncleared here, though other homes have long cleared and forgotten theirs. */
-    void distrust() {
+    /**
+     * The home has been revived, and may lack any cut up to this version. And a cut may stand uncleared here, though other
+     * homes have long cleared and forgotten theirs.
+     */
+    void setBack(long version) {
+        forgottenDrop = Math.max(forgottenDrop, version);
         all().stream()
                 .filter(Cut::getFirst)
                 .forEach(cut -> put(cut.toBuilder().clearFirst().build()));
@@ -81,6 +116,12 @@ public final class LayerCuts {
 
     /** The home has forgotten its receipts up to this version. */
     void forget(long version) {
-        byLayer.values().removeIf(cut -> cut.getCleared() != 0 && cut.getCleared() <= version);
+        for (Cut cut : all()) {
+            if (cut.getCleared() != 0 && cut.getCleared() <= version) {
+                byLayer.remove(cut.getDrop().getLayer(), cut);
+                forgottenDrop =
+                        Math.max(forgottenDrop, cut.getTracked() ? cut.getDrop().getStamp() : 0);
+            }
+        }
     }
 }

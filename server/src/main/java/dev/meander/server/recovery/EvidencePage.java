@@ -42,7 +42,7 @@ final class EvidencePage implements Disk.RowReader {
         end = Key.min(range.end(), Wire.key(scan.getEnd()));
         homes = Wire.span(scan.getHomes());
         pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
-        cuts = new LayerCuts(meta.getCutsList());
+        cuts = new LayerCuts(meta);
         room = pageBytes;
         page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
         page.setFloorWhenLost(meta.getFloorWhenLost());

@@ -187,6 +187,8 @@ final class LeaderRequests {
                         .forEach(mend::addRows);
                 // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
                 mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : 0);
+                mend.setSetBack(
+                        replica.descriptor().getRevived() && services.version().current() > 1);
                 propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)));
             }
         }

@@ -231,7 +231,13 @@ public final class RecoveryService {
                     meta.setFloorWhenLost(recordsLoss ? meta.getFloor() : 0)
                             .setFloor(Math.max(meta.getFloor(), revive.getFloor()));
                 case CONTROL -> meta.addAllRoster(revive.getRosterList());
-                case HOME -> {}
+                case HOME -> {
+                    if (recordsLoss) {
+                        meta.setMarkWhenLost(meta.getMark())
+                                .setForgottenDropWhenLost(meta.getForgottenDrop())
+                                .setForgottenDrop(Math.max(meta.getForgottenDrop(), revive.getFloor()));
+                    }
+                }
             }
             metas.add(meta.build());
         }

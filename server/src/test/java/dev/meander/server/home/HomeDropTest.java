@@ -100,11 +100,43 @@ class HomeDropTest {
         assertThat(step(DropStep.newBuilder().setFirst(true)).getCut().getFirst())
                 .isTrue();
 
-        HomeBatch.Builder mend = HomeBatch.newBuilder().setMend(HomeMend.getDefaultInstance());
+        HomeBatch.Builder mend =
+                HomeBatch.newBuilder().setMend(HomeMend.newBuilder().setSetBack(true));
         home.apply(Command.newBuilder().setHome(mend).build(), new Changes());
 
         assertThat(step(DropStep.newBuilder().setFirst(true)).getCut().getFirst())
                 .isFalse();
+    }
+
+    @Test
+    void aTrackedDropIsTakenHoweverOldButOnlyOnce() {
+        finish(log(write(1, 11 * SECOND), 5));
+        forgetAll();
+
+        assertThat(step(DropStep.newBuilder().setTracked(true)).hasCut()).isTrue();
+        step(DropStep.newBuilder().setKind(DropStep.Kind.CLEAR).setTracked(true));
+        forgetAll();
+
+        assertThat(step(DropStep.newBuilder().setTracked(true)).hasCut()).isFalse();
+    }
+
+    @Test
+    void aRevivedHomeTakesAnOldDropOnlyBackdated() {
+        finish(log(write(1, 11 * SECOND), 5));
+        HomeMend.Builder mend = HomeMend.newBuilder()
+                .setMark(50 * SECOND)
+                .setForgotten(50 * SECOND)
+                .setSetBack(true);
+        home.apply(
+                Command.newBuilder()
+                        .setHome(HomeBatch.newBuilder().setMend(mend))
+                        .build(),
+                new Changes());
+
+        assertThat(step(DropStep.newBuilder().setTracked(true)).hasCut()).isFalse();
+        assertThat(step(DropStep.newBuilder().setBackdated(true)).hasCut()).isTrue();
+        step(DropStep.Kind.CLEAR);
+        assertThat(home.items()).isEqualTo(1);
     }
 
     @Test
