@@ -9,6 +9,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.RestoreFence;
 import dev.meander.wire.Cut;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
 import dev.meander.wire.DropStep;
@@ -19,6 +20,7 @@ import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -50,6 +52,9 @@ final class DropRun {
 
     /** What each part of the homes has said of its cut, by its first key. A version of 0 is no cut. */
     private final NavigableMap<Key, DropStepReply> cuts = new TreeMap<>();
+
+    /** By node, how far the disks of the ranges that have taken a step had got. Each round rests on all before it. */
+    private final Map<Long, DiskProgress> disks = new TreeMap<>();
 
     /** That of the layer's own home, as last seen. */
     private Cut first = Cut.getDefaultInstance();
@@ -227,6 +232,11 @@ final class DropRun {
                 });
     }
 
+    private void heard(List<DiskProgress> some) {
+        some.forEach(disk ->
+                disks.merge(disk.getNode(), disk, (one, other) -> other.getSyncs() < one.getSyncs() ? one : other));
+    }
+
     private void after(long nanos, Runnable next) {
         services.loop().schedule(nanos, () -> {
             if (!hasEnded()) {
@@ -266,6 +276,8 @@ final class DropRun {
         final Runnable then;
         final ArrayDeque<Part> waiting = new ArrayDeque<>();
 
+        final List<DiskProgress> restsOn;
+
         /** Parts that have not been taken, wherever they are. */
         int open;
 
@@ -281,6 +293,8 @@ final class DropRun {
             this.kind = kind;
             this.taken = taken;
             this.then = then;
+            heard(home.disks());
+            this.restsOn = List.copyOf(disks.values());
             for (Span keys : spans) {
                 Key from = keys.start();
                 for (ClusterMap.Route route : services.map().routes(keys)) {
@@ -312,6 +326,7 @@ final class DropRun {
                         .setKey(Wire.of(part.span.start()))
                         .setStep(step)
                         .setOnlyAsk(kind == DropStep.Kind.CUT && !isCutting() && !step.getBackdated())
+                        .addAllDisks(restsOn)
                         .setSender(services.node());
                 calls.call(
                         part.span.start(),
@@ -326,6 +341,8 @@ final class DropRun {
             Span span = Wire.span(result.getSpan());
             if (reply.hasDropStepReply() && !result.getPending() && span.contains(part.span.start())) {
                 steps++;
+                home.rollback().hear(result.getDisksList());
+                heard(result.getDisksList());
                 obstacle = part.attempts > 0 ? "" : obstacle;
                 taken.accept(part.span.start(), result);
                 add(new Span(span.end(), part.span.end()));

@@ -63,7 +63,7 @@ public final class DropService {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
             return;
         }
-        LayerHome own = new LayerHome(services, home, leader, reservations, drop.getLayer());
+        LayerHome own = new LayerHome(services, replicas.rollback, home, leader, reservations, drop.getLayer());
         if (drop.getStamp() == 0) {
             reply.accept(
                     Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(own.name())));

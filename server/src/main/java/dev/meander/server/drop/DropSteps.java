@@ -11,11 +11,13 @@ import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.DropStepRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -26,6 +28,11 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
         if (RangeKind.of(key)
                 != (request.getStep().getKind() == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a step for a range of this kind"));
+            return;
+        }
+        replicas.rollback.hear(request.getDisksList());
+        if (replicas.rollback.isOldCopy(request.getSender(), request.getDisksList())) {
+            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the disk of the drop's server is an old copy"));
             return;
         }
         Replica replica = replicas.owning(key);
@@ -61,7 +68,10 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
             if (taken.getPending()) {
                 logDone.accept(replica.id());
             }
-            reply.accept(Message.newBuilder().setDropStepReply(taken));
+            List<DiskProgress> disks = request.getDisksCount() == 0
+                    ? List.of()
+                    : replicas.rollback.progressOf(List.of(replica.raft().members()));
+            reply.accept(Message.newBuilder().setDropStepReply(taken.toBuilder().addAllDisks(disks)));
         };
         Failure obstacle = leader.obstacle();
         if (obstacle != null) {

@@ -7,15 +7,24 @@ import dev.meander.server.base.Services;
 import dev.meander.server.home.HomeState;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
+import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Failure;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The home that owns a layer's key, for one term of this server's lead. Its log puts the layer's drops in order. */
-record LayerHome(Services services, Replica replica, Leadership leader, Reservations reservations, String layer) {
+record LayerHome(
+        Services services,
+        RollbackDetector rollback,
+        Replica replica,
+        Leadership leader,
+        Reservations reservations,
+        String layer) {
     /** The cluster version that has {@code DropStep.first} and {@code DropStep.since}. */
     private static final int RENEWS_CUTS = 2;
 
@@ -30,6 +39,11 @@ record LayerHome(Services services, Replica replica, Leadership leader, Reservat
     /** Whether all servers know tracked and backdated cuts, and none would take a question about a cut for an order. */
     boolean tracksCuts() {
         return services.version().current() >= RENEWS_CUTS;
+    }
+
+    /** How far its voters' disks have got. Empty among servers that would not know what to do with that. */
+    List<DiskProgress> disks() {
+        return tracksCuts() ? rollback.progressOf(List.of(replica.raft().members())) : List.of();
     }
 
     /** A new drop, which none has overtaken yet. */

@@ -82,8 +82,7 @@ public final class StepService {
             return;
         }
         replicas.rollback.hear(request.getDisksList());
-        if (request.getDisksList().stream()
-                .anyMatch(disk -> disk.getNode() == request.getSender() && replicas.rollback.isOldCopy(disk))) {
+        if (replicas.rollback.isOldCopy(request.getSender(), request.getDisksList())) {
             refuse(
                     List.of(call),
                     Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));

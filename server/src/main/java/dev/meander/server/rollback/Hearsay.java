@@ -24,15 +24,19 @@ final class Hearsay {
 
     /** In the order of their serials. */
     private final SequencedMap<Long, Item> byNode = new LinkedHashMap<>();
-    /** By peer, the last serial that has been passed on to it. */
+    /** By peer, the last serial that it has confirmed. */
     private final Map<Long, Long> passedOn = new HashMap<>();
+    /** By peer, the last of its serials that has come here. */
+    private final Map<Long, Long> received = new HashMap<>();
     /** The nodes that may not know what is said of them here. They need not be peers, so they would never ask. */
     private final Set<Long> untold = new TreeSet<>();
 
     private long serial;
     private long logged;
 
-    Hearsay(List<DiskProgress> saved) {
+    /** Serials begin at a number that is random for each start, so no confirmation of an earlier start's is taken for one. */
+    Hearsay(List<DiskProgress> saved, long boot) {
+        serial = boot >>> 2;
         saved.forEach(this::add);
         untold.addAll(byNode.keySet());
         logged = serial;
@@ -84,13 +88,28 @@ final class Hearsay {
         untold.remove(node);
     }
 
+    /** Adds all that the peer has not confirmed, since an earlier batch may have been lost. */
     void passOn(PeerBatch.Builder batch) {
         since(passedOn.getOrDefault(batch.getTo(), 0L), progress -> {
             if (progress.getNode() != batch.getTo()) {
                 batch.addHearsay(progress);
             }
         });
-        passedOn.put(batch.getTo(), serial);
+        if (batch.getHearsayCount() > 0) {
+            batch.setHearsaySerial(serial);
+        }
+    }
+
+    /** For every batch that leaves. A peer that has restarted confirms nothing, and so is told everything again. */
+    void confirm(PeerBatch.Builder batch) {
+        batch.setHearsayHeard(received.getOrDefault(batch.getTo(), 0L));
+    }
+
+    void received(PeerBatch batch) {
+        if (batch.getHearsaySerial() != 0) {
+            received.put(batch.getFrom(), batch.getHearsaySerial());
+        }
+        passedOn.put(batch.getFrom(), batch.getHearsayHeard() <= serial ? batch.getHearsayHeard() : 0);
     }
 
     /** Adds what no batch of the log has yet, unless a sighting proves as much. */
@@ -115,6 +134,7 @@ final class Hearsay {
     Collection<DiskProgress> without(LongPredicate gone) {
         byNode.keySet().removeIf(gone::test);
         passedOn.keySet().removeIf(gone::test);
+        received.keySet().removeIf(gone::test);
         untold.removeIf(gone::test);
         return byNode.values().stream().map(Item::progress).toList();
     }

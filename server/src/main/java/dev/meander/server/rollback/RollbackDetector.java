@@ -107,7 +107,7 @@ public final class RollbackDetector {
         this.owner = owner;
         this.sightings = new Sightings(saved.getSightingsList(), tickNanos, nowNanos);
         this.silences = new Silences(2 * BEAT_TICKS * tickNanos, settings.nanos(Setting.CONFIRM_MS));
-        this.hearsay = new Hearsay(saved.getHearsayList());
+        this.hearsay = new Hearsay(saved.getHearsayList(), boot);
         this.self = saved.getNode();
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
@@ -206,9 +206,9 @@ public final class RollbackDetector {
         }
     }
 
-    /** Whether hearsay shows that this start of a server was from an old copy. */
-    public boolean isOldCopy(DiskProgress disk) {
-        return hearsay.provesOld(disk);
+    /** Whether hearsay shows that the sender, whose disk is among these, has started from an old copy. */
+    public boolean isOldCopy(long sender, List<DiskProgress> disks) {
+        return disks.stream().anyMatch(disk -> disk.getNode() == sender && hearsay.provesOld(disk));
     }
 
     /** Fills in every batch that leaves. */
@@ -221,6 +221,7 @@ public final class RollbackDetector {
                 .setUnconfirmed(!confirmed() || absences.isWithheldFrom(batch.getTo()))
                 .setSeenSyncs(seen.getSyncs())
                 .setSeenBoot(seen.getBoot());
+        hearsay.confirm(batch);
         DiskProgress said = hearsay.of(batch.getTo());
         if (said != null && said.getSyncs() > seen.getSyncs()) {
             batch.setSaidOfReceiver(said);
@@ -279,6 +280,7 @@ public final class RollbackDetector {
             progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
         }
         hear(batch.getHearsayList());
+        hearsay.received(batch);
         if (batch.getHello()) {
             owner.batchTo(from, true).setTestimony(sightings.testimony(from, batch.getBoot()));
         }

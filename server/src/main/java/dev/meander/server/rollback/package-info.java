@@ -46,7 +46,8 @@
  * <em>hearsay</em>. A leader logs it with its next batch and sends it on with its next entries, so it is on the disks
  * that hold what was done on that word. A range forgets an entry only if a majority of its disks has gone back, and the
  * hearsay proves each of those outdated. The range then waits for a recovery. A server that starts tells each server what
- * it has heard of it, and the ground refuses the steps of a leader that it knows to be outdated.
+ * it has heard of it, and the ground refuses the steps of a leader that it knows to be outdated. Hearsay goes with every
+ * batch of entries until the peer has confirmed it. The steps of a drop name the disks of all ranges that took its earlier ones.
  *
  * <h2>The last syncs</h2>
  *
