@@ -23,6 +23,7 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.OrderBatch;
 import java.util.ArrayList;
@@ -173,6 +174,19 @@ class SnapshotMoversScenarioTest {
         assertThat(keptRows()).isEqualTo(2 * 3);
         stage.world.runFor(60 * SECONDS);
         assertThat(keptRows()).isZero();
+    }
+
+    @Test
+    void anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention() {
+        arrange(false);
+        snapshot(early);
+        moveAll();
+        stage.world.runFor(70 * SECONDS);
+        restore();
+        new Operator(stage.cluster).recover();
+
+        Map<Name, Hit> left = everything();
+        KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
     }
 
     /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own. */
