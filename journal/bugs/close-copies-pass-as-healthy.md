@@ -24,13 +24,18 @@ A range forgets an entry only if most of its disks went back, and each of those 
 - Logging all hearsay failed `GoodputScenarioTest`. Now only what exceeds the server's own sighting is logged.
 - The first test passed without the fix, because it asked `recover` whether it was needed, and that compares homes and ground itself.
 
-It works from cluster version 2. Not covered: the steps of drops carry no counts, and hearsay in a lost batch is not sent again.
+That left two gaps, closed later:
+
+- The steps of drops carried no counts, so homes could list items that the ground had erased, or the reverse. Each step now names the disks of all ranges that took the drop's earlier steps, and each reply those of its range.
+- Hearsay was sent once, and was gone if its batch was lost. It now goes with every batch of entries until the follower confirms it. A follower that restarts confirms nothing, and is told again.
+
+It works from cluster version 2. Servers of 0.3.0 neither send nor keep counts, so copies from before the upgrade cannot be told from a loss of power.
 
 ## Cost
 
 About 90 bytes in each request of steps and in each reply, and 30 bytes in a batch of the log or to a follower for each server heard of since the last. That last part grows
-with the cluster. Throughput was not measured on real processes.
+with the cluster. A batch between peers has up to 20 bytes more for the confirmation, and a step of a drop 30 bytes for each server. Throughput was not measured on real processes.
 
 ## Test
 
-`CloseCopiesScenarioTest`, whose four cases fail without the fix.
+`CloseCopiesScenarioTest`, whose eight cases fail without the fix, and `HearsayTest`.

@@ -21,8 +21,16 @@ The argument is in `server/drop/package-info.java`.
 
 Cutting at the drop's stamp would have been simpler, but every item that was patched in the meantime would have escaped.
 
-A recovery may set the first home back to an uncleared cut that the others have long forgotten, and renewing that would delete a reloaded layer. So a recovery
-ends the renewals of the drops that it finds. Such a drop can still stay partial, as can one that began at cluster version 1.
+A recovery may set the first home back to an uncleared cut that the others have long forgotten, and renewing that would delete a reloaded layer. At first every recovery
+therefore ended all renewals, and such a drop stayed partial: 28 of 40 items were left in the simulator. Now:
+
+- Only a first home that was itself revived stops renewing.
+- Each home keeps the highest stamp of the drops that it has forgotten. A drop above that is new to it, however old, and needs no renewal.
+- A home that still cannot tell, because it was revived too, makes a backdated cut: at the end of the copy that it came from, if that had not seen the drop, and otherwise at the drop's stamp.
+  Any cut that was lost was higher, so this deletes nothing that was put after the drop's end.
+
+What is left: with both homes revived, an item that is patched between the loss and the backdated cut stays. Its row is newer than anything that the copies know, and so is that of an item which was put after a
+drop that had ended in the lost history. No row says when its item was created, so one of the two must be treated wrongly, and keeping an item is the lesser harm. A drop that began at cluster version 1 is backdated to its stamp.
 
 ## Cost
 
@@ -31,4 +39,4 @@ Cluster version 2. A drop in doubt may now delete an item as late as the outage 
 ## Test
 
 `DropScenarioTest.aDropReachesAHomeThatHasForgottenItsTimeAndCutsNoOtherTwice`, `HomeDropTest.aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce`, and the rule `drop-renewed` of `sim/mutate`.
-`aDropWhoseOwnHomeIsLostAndRecoveredIsWholeOrNothing` is the expected failure of what is left.
+The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `aDropThatRevivedHomesHaveYetToHearOfTakesWhatIsPatchedAfterTheRecovery` is the expected failure of what is left.

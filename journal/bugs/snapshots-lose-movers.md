@@ -1,0 +1,38 @@
+# A restore from snapshots lost items that were saved before any of them
+
+## Found by
+
+The documents stated it as a limit. A model testing the operator's tools showed it on six real servers.
+
+## How it showed
+
+Three disks are copied, 1,000 of 4,000 items move, and the other three are copied. After the restore and `recover`, 52 to 77 items were gone.
+
+## Cause
+
+The item's old range was copied after the move and its new range before. A departure left only a note, which has no value. In the simulator, a look at every row of every
+restored disk found none of the lost items.
+
+## Fix
+
+A departure to another range keeps the row on the disk, at its key, under a name that is no item's. It is deleted with the note, or by a drop of its layer. `recover` fetches it
+for an item of which nothing better is left, and lists the item as set back. A move within a range is one entry, and keeps nothing.
+
+A kept row must not undo a delete. So it is used only if the item's home lists it, no note tells of a later delete, and the range that it went to has forgotten no note as new as the move.
+
+- The first version took that last fact from the floor, which a revival raises, and so it skipped revived ranges. That brought back an item which had been deleted 70 s before the
+  snapshot of its new range. A revived range now records its old floor.
+- Ground that served after the restore forgot the rows 30 s later, before an operator would have run `recover`. After a start, notes now stay until the whole cluster has been seen to serve.
+- Rows in the notes' pages would have counted against memory, and refused moves of large items.
+
+What is left: snapshots that span more than `notes.retention-ms`; a range all of whose replicas moved from later copies to earlier ones; an item that moved while its layer was being dropped; and writes
+after the restore that fill a quarter of the room for notes before `recover` runs.
+
+## Cost
+
+Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none. Each server asks for a status after its start.
+
+## Test
+
+`SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. Its random case passed 200 seeds. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
+excuses an item that is gone after snapshots.
