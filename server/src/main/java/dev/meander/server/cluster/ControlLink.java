@@ -3,15 +3,16 @@ package dev.meander.server.cluster;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.Message;
 import dev.meander.wire.Report;
+import dev.meander.wire.Server;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Carries this server's calls to one leader of the control range, and seeks a detour while that is silent. */
 final class ControlLink implements Detour.Traveller {
     private static final long NEVER = Long.MAX_VALUE;
+    private static final int SLOW_DELAYS = 4;
 
     private record Call(Message request, long deadlineNanos, Consumer<Message> onReply) {}
 
@@ -22,6 +23,9 @@ final class ControlLink implements Detour.Traveller {
     private long lastCall;
     /** When the first call was sent since the leader last answered. */
     private long owedNanos = NEVER;
+
+    /** How long its last answer took. */
+    private long delayNanos;
 
     private long seekNanos;
 
@@ -36,13 +40,25 @@ final class ControlLink implements Detour.Traveller {
         send(new Call(request.build(), host.loop().nanos() + timeoutNanos, onReply));
     }
 
-    void tick(Supplier<List<Long>> relays) {
+    void tick() {
         long now = host.loop().nanos();
         detour.tick(now);
         if (isSilent() && now >= seekNanos) {
-            seekNanos = now + Timing.report(host.map());
-            detour.seek(relays.get());
+            seekNanos = now + Math.min(now - owedNanos, Timing.silence(host.map()));
+            detour.seek(oneRelay());
         }
+    }
+
+    /** At random: all servers find a dead leader silent at once, and would swamp its followers during their election. */
+    private List<Long> oneRelay() {
+        List<Long> others = host.map().servers().stream()
+                .filter(Roster::holdsItsName)
+                .map(Server::getId)
+                .filter(node -> node != leader && node != host.self().getId())
+                .toList();
+        return others.isEmpty()
+                ? others
+                : List.of(others.get(host.loop().random().nextInt(others.size())));
     }
 
     void describe(Report.Builder report) {
@@ -52,10 +68,10 @@ final class ControlLink implements Detour.Traveller {
         }
     }
 
-    /** Soon enough for a report to go round before this server counts as down. */
+    /** Soon enough for a report to go round before this server counts as down, unless the leader is slow and pings would slow it more. */
     @Override
     public boolean isSilent() {
-        return owedNanos < host.loop().nanos() - Timing.report(host.map());
+        return owedNanos < host.loop().nanos() - Math.max(Timing.report(host.map()), SLOW_DELAYS * delayNanos);
     }
 
     @Override
@@ -74,6 +90,7 @@ final class ControlLink implements Detour.Traveller {
         detour.call(call.request.toBuilder(), call.deadlineNanos - now, reply -> {
             if (!Detour.isLost(reply)) {
                 owedNanos = NEVER;
+                delayNanos = host.loop().nanos() - now;
             }
             if (awaited.remove(number) != null) {
                 call.onReply.accept(reply);

@@ -102,11 +102,7 @@ final class ControlRoute {
     void tick() {
         followMap();
         if (link != null) {
-            // Some of its followers reach any leader.
-            link.tick(() -> others().stream()
-                    .map(Server::getId)
-                    .filter(node -> node != hintedLeader)
-                    .toList());
+            link.tick();
         }
     }
 
