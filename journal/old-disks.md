@@ -47,7 +47,7 @@ n1's word for ever. Its word counts once it has said that it does not serve.
 
 ## What cannot be fixed
 
-The range could wait instead; see [the attempt](bugs/a-cut-off-witness-vouches.md).
+This was wrong in its premise: the range can wait, and [now does](bugs/a-cut-off-witness-vouches.md).
 
 n3 is cut off; n1 is copied at that moment; n1 and n2 go on and stop; n1 is restored. Or: n1 and n2 lose power at that moment. n3 and the disk
 of n1 are in the same state, bit for bit, and in the second case the range must serve. So the first is missed. What can be had is that n2, when it returns

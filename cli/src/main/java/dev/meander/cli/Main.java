@@ -54,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             StatusCommand.class,
             DrainCommand.class,
             UpgradeCommand.class,
+            VouchCommand.class,
             RecoverCommand.class,
             ServerProcess.class,
             GatewayProcess.class,

@@ -5,22 +5,15 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import dev.meander.client.ClientOptions;
-import dev.meander.client.ErrorCode;
-import dev.meander.client.MeanderException;
-import dev.meander.net.NettyRuntime;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Findings.LostRange;
 import dev.meander.server.recovery.coordinator.Findings.Remnant;
 import dev.meander.server.recovery.coordinator.Recovery;
-import dev.meander.server.recovery.coordinator.RecoveryException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -61,34 +54,11 @@ final class RecoverCommand extends ClientCommand {
     private Findings run() {
         ClientOptions options = cluster.clientOptions();
         long passBytes = (long) (Runtime.getRuntime().maxMemory() * PASS_SHARE);
-        CompletableFuture<Findings> crashed = new CompletableFuture<>();
-        try (NettyRuntime loop =
-                NettyRuntime.start("recover", cluster.security(), Protocol.SERVERS, crashed::completeExceptionally)) {
-            Recovery recovery = new Recovery(
-                    loop,
-                    loop,
-                    options.servers(),
-                    options.cluster(),
-                    passBytes,
-                    LookFiles.ofUser(terminal()::say),
-                    terminal()::say);
-            return recovery.start(acceptLoss, plan)
-                    .applyToEither(crashed, findings -> findings)
-                    .join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof RecoveryException stopped) {
-                throw new MeanderException(codeOf(stopped), Terminal.visible(String.valueOf(stopped.getMessage())));
-            }
-            throw e;
-        }
-    }
-
-    private static ErrorCode codeOf(RecoveryException stopped) {
-        return switch (stopped.code()) {
-            case INVALID -> ErrorCode.INVALID;
-            case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
-            default -> ErrorCode.UNAVAILABLE;
-        };
+        return Coordinators.run(
+                "recover",
+                cluster,
+                loop -> new Recovery(loop, loop, options.servers(), options.cluster(), passBytes, LookFiles.ofUser(terminal()::say), terminal()::say)
+                        .start(acceptLoss, plan));
     }
 
     private void print(Findings findings) {

@@ -272,7 +272,13 @@ public final class Node {
             case MAP ->
                 reply.accept(Message.newBuilder().setMapReply(services.map().changesSince(message.getMap())));
             case CONTROL -> cluster.handle(reply.link(), message);
-            case RECOVERY -> recovery.handle(message.getRecovery(), reply);
+            case RECOVERY -> {
+                if (message.getRecovery().hasVouch()) {
+                    reply.accept(replicas.vouch(message.getRecovery().getVouch()));
+                } else {
+                    recovery.handle(message.getRecovery(), reply);
+                }
+            }
             default -> reads.handle(message, reply);
         }
     }

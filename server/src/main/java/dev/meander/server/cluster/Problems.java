@@ -184,6 +184,7 @@ final class Problems {
         List<String> waiting = new ArrayList<>();
         List<String> outdated = new ArrayList<>();
         List<String> restored = new ArrayList<>();
+        List<String> vouchable = new ArrayList<>();
         Set<String> awaited = new TreeSet<>();
         disks.forEach((node, disk) -> {
             if (disk.getVerdict() == DiskState.Verdict.OUTDATED) {
@@ -193,13 +194,23 @@ final class Problems {
             } else if (disk.getAwaitedCount() > 0) {
                 disk.getAwaitedList().forEach(peer -> awaited.add(nameOf(peer)));
                 waiting.add(nameOf(node));
+                if (disk.getVouchable()) {
+                    vouchable.add(nameOf(node));
+                }
             }
         });
         add(
                 restored,
                 "Servers whose disks may be old copies, as those of several peers are",
                 "Start every server, and run `meander recover`.");
-        add(waiting, "Servers that wait for a peer to confirm that their disks are not old copies", bringBack(awaited));
+        add(
+                waiting,
+                "Servers that wait for a peer to confirm that their disks are not old copies",
+                bringBack(awaited)
+                        + (vouchable.isEmpty()
+                                ? ""
+                                : " But if you know that the disk of " + some(vouchable)
+                                        + " was not restored, `meander vouch NAME` is enough."));
         add(
                 outdated,
                 "Servers whose disks are old copies",

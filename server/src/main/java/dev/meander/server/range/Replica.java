@@ -252,13 +252,13 @@ public final class Replica implements Member {
                         + (lost
                                 ? " has no majority"
                                 : isQuarantined() ? " has a damaged copy here" : " is not led here")
-                        + whyStuck())
+                        + whyStuck(lost))
                 .addHints(hint())
                 .build();
     }
 
-    private String whyStuck() {
-        String why = host.whyStuck();
+    private String whyStuck(boolean lacksMajority) {
+        String why = host.whyStuck(this, lacksMajority);
         return why == null ? "" : "; " + why;
     }
 

@@ -85,7 +85,7 @@ interface ReplicaHost {
 
     SplitPolicy newSplitPolicy(Replica replica);
 
-    /** For people: why peers have long not confirmed that this server's disk is no old copy; or null. */
+    /** For people: why peers have long not confirmed that this server's disk is no old copy, or whom a range without a majority misses; or null. */
     @Nullable
-    String whyStuck();
+    String whyStuck(Replica replica, boolean lacksMajority);
 }

@@ -28,6 +28,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.SnapshotChunk;
 import java.util.ArrayList;
@@ -164,9 +165,28 @@ public final class Replicas {
         if (state.getAmongOldCopies()) {
             return name + " may have been restored from a copy, as several of its peers were; run `meander recover`";
         }
-        return name + " waits for "
-                + state.getAwaitedList().stream().map(services::nameOf).sorted().collect(Collectors.joining(", "))
-                + " to confirm that its disk is not an old copy; if that cannot be, run `meander recover`";
+        return name + " waits for " + namesOf(state.getAwaitedList())
+                + " to confirm that its disk is not an old copy; if that cannot be, "
+                + (state.getVouchable()
+                        ? "and you know that it is not, run `meander vouch " + name + "`"
+                        : "run `meander recover`");
+    }
+
+    private String namesOf(List<Long> nodes) {
+        return nodes.stream().map(services::nameOf).sorted().collect(Collectors.joining(", "));
+    }
+
+    /** Takes the operator's word that this node's disk is no old copy. The answer is a failure unless it is confirmed. */
+    public Message.Builder vouch(long node) {
+        if (node != services.node()) {
+            return Wire.failed(Failure.Code.CONFLICT, "another disk has taken its place");
+        }
+        if (rollback.vouch(services.loop().nanos())) {
+            LOG.warn("an operator has vouched for this disk");
+            return Message.newBuilder().setRecoveryReply(RecoveryReply.getDefaultInstance());
+        }
+        return Wire.failed(
+                Failure.Code.CONFLICT, rollback.isStuck() ? whyStuck() : "it has only just started; try again");
     }
 
     public ReplicaAdmin admin() {
@@ -339,8 +359,7 @@ public final class Replicas {
         if (replica.raft().isDoubtful()) {
             // So that a checkpoint follows the end of the doubt.
             persistence.changed(replica);
-            if (replica.raft().members().getVotersList().stream()
-                    .anyMatch(voter -> rollback.vouchedFirstHandBy(Ids.nodeOf(voter)))) {
+            if (rollback.rulesOutLossIn(replica.raft().members())) {
                 replica.raft().endDoubt();
             }
         }
@@ -420,8 +439,14 @@ public final class Replicas {
         }
 
         @Override
-        public @Nullable String whyStuck() {
-            return rollback.isStuck() ? Replicas.this.whyStuck() : null;
+        public @Nullable String whyStuck(Replica replica, boolean lacksMajority) {
+            if (rollback.isStuck()) {
+                return Replicas.this.whyStuck();
+            }
+            List<Long> silent = lacksMajority ? rollback.partedIn(replica.raft().members()) : List.of();
+            return silent.isEmpty()
+                    ? null
+                    : services.nameOf(services.node()) + " is out of touch with " + namesOf(silent);
         }
     }
 
@@ -454,6 +479,18 @@ public final class Replicas {
         DiskOwner(Disk disk, Consumer<String> refuse) {
             this.disk = disk;
             this.refuse = refuse;
+        }
+
+        @Override
+        public int clusterVersion() {
+            return services.version().current();
+        }
+
+        @Override
+        public boolean isInDoubt() {
+            return all().stream()
+                    .anyMatch(replica ->
+                            replica.status != Status.SEALED && replica.raft().isDoubtful());
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.meander.server.rollback;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import dev.meander.server.config.Setting;
@@ -14,6 +15,7 @@ import dev.meander.wire.LogBatch;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.NodeRecord.Sighting;
+import dev.meander.wire.Parted;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Testimony;
@@ -38,8 +40,16 @@ public final class RollbackDetector {
     /** From the sync of one beat to the logging of the next. */
     static final int BEAT_TICKS = 10;
 
+    /** The cluster version from which every server says whom it has parted from. */
+    private static final int PARTINGS_VERSION = 2;
+
     /** The server around the detector. */
     public interface Owner {
+        int clusterVersion();
+
+        /** Whether some replica may have lost the end of its log. */
+        boolean isInDoubt();
+
         long syncedBatches();
 
         void log(DiskHistory history, Runnable synced);
@@ -84,7 +94,21 @@ public final class RollbackDetector {
     /** It waits because several peers have gone back in time, and nobody can tell that it has not. */
     private boolean amongOldCopies;
 
+    /** It waits only because those voters may have gone on with it behind its witnesses' backs. */
+    private boolean vouchable;
+
+    /** The operator has said that they have not. */
+    private boolean trusted;
+
+    /** As of the last announcement: the voters, and those of them that it said this server has parted from. */
+    private Set<Long> voters = Set.of();
+
+    private List<Long> announcedParted = List.of();
+
     private Verdict verdict;
+    /** In this start, even if it has been proved outdated since. */
+    private boolean wasConfirmed;
+
     private boolean patient = true;
     private boolean changed;
     /** As last logged. */
@@ -136,10 +160,43 @@ public final class RollbackDetector {
         return verdict == Verdict.OUTDATED || (verdict == Verdict.WAITING && !patient);
     }
 
+    /**
+     * Whether the group's other voters rule out that this disk has lost the end of its log: one of them ran throughout
+     * and has vouched, and each of the rest has too, or had parted from this server.
+     */
+    public boolean rulesOutLossIn(Members group) {
+        List<Long> others =
+                DiskPeers.votersOf(group).filter(node -> node != self).toList();
+        List<Long> rest =
+                others.stream().filter(node -> !vouchedFirstHandBy(node)).toList();
+        return rest.size() < others.size() && hadPartedFrom(rest);
+    }
+
     /** Whether that node ran throughout and has vouched, so that it knew of every sync that it had been told of. */
-    public boolean vouchedFirstHandBy(long node) {
+    boolean vouchedFirstHandBy(long node) {
         Testimony testimony = testimonies.get(node);
         return testimony != null && isFirstHand(testimony);
+    }
+
+    /** The group's other voters that this server has long not sighted. */
+    public List<Long> partedIn(Members group) {
+        return DiskPeers.votersOf(group)
+                .distinct()
+                .filter(node -> node != self && sightings.partings.hasPartedFrom(node))
+                .toList();
+    }
+
+    /**
+     * Takes the operator's word that this disk has not gone on with the voters that it waits for. That stands in for no
+     * witness. Returns whether the disk is confirmed.
+     */
+    public boolean vouch(long nowNanos) {
+        trusted = true;
+        if (verdict == Verdict.WAITING) {
+            judge(owner.peers(), nowNanos);
+        }
+        trusted = confirmed();
+        return trusted;
     }
 
     /** Whether each of the group's other voters has answered since this server started. */
@@ -172,7 +229,9 @@ public final class RollbackDetector {
     public DiskState state() {
         DiskState.Builder state = DiskState.newBuilder().setVerdict(verdict);
         return (verdict == Verdict.WAITING && !patient
-                        ? state.addAllAwaited(unheard).setAmongOldCopies(amongOldCopies)
+                        ? state.addAllAwaited(unheard)
+                                .setAmongOldCopies(amongOldCopies)
+                                .setVouchable(vouchable)
                         : state)
                 .build();
     }
@@ -246,7 +305,7 @@ public final class RollbackDetector {
             owner.forked(from);
             return false;
         }
-        if (!exposesThisDisk(batch)) {
+        if (!exposesThisDisk(batch) && !hearsayExposesThisDisk(batch)) {
             absences.end(from);
         } else if (mayHaveForked(batch)) {
             owner.batchTo(from, true).setForkedBoot(batch.getBoot());
@@ -254,13 +313,14 @@ public final class RollbackDetector {
         } else {
             provedOldBy(from);
         }
-        DiskProgress said = batch.getSaidOfReceiver();
-        if (said.getSyncs() > (said.getBoot() == boot ? owner.syncedBatches() : syncsAtBoot)) {
-            provedOldBy(from);
-        }
         // An outdated peer's word counts too, since it has said all that it ever will.
         if (batch.getTestimony().getBoot() == boot) {
-            testimonies.put(from, batch.getTestimony());
+            if (batch.getSeenBoot() == boot) {
+                // It has sighted this start, so it no longer speaks of the last.
+                testimonies.putIfAbsent(from, Testimony.getDefaultInstance());
+            } else {
+                testimonies.put(from, batch.getTestimony());
+            }
             hearsay.told(from);
             if (!amongOldCopies) {
                 unheard.remove(from);
@@ -278,6 +338,10 @@ public final class RollbackDetector {
         if (!batch.getUnconfirmed()) {
             changed |= sightings.record(batch);
             progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
+            if (confirmed() && announcedParted.contains(from)) {
+                // The witnesses must know before anything is promised to it.
+                announce(true);
+            }
         }
         hear(batch.getHearsayList());
         hearsay.received(batch);
@@ -305,6 +369,11 @@ public final class RollbackDetector {
         return batch.getSeenSyncs() > own;
     }
 
+    private boolean hearsayExposesThisDisk(PeerBatch batch) {
+        DiskProgress said = batch.getSaidOfReceiver();
+        return said.getSyncs() > (said.getBoot() == boot ? owner.syncedBatches() : syncsAtBoot);
+    }
+
     /**
      * An old disk does harm only by voting, so until then it can simply be given up. And a disk that is exposed while it
      * waits, by a count that it never reached, may be just a copy from the time of the absence.
@@ -314,7 +383,7 @@ public final class RollbackDetector {
         return absence != null
                 && absence.getVoted()
                 && batch.getSeenBoot() != boot
-                && (confirmed() || batch.getSeenSyncs() <= syncsAtBoot);
+                && (wasConfirmed || (exposesThisDisk(batch) && batch.getSeenSyncs() <= syncsAtBoot));
     }
 
     private boolean isBehindItsSighting(PeerBatch batch) {
@@ -329,6 +398,7 @@ public final class RollbackDetector {
 
     public void tick(long nowNanos) {
         sightings.noteAwake(nowNanos);
+        sightings.partings.tick();
         patient &= nowNanos < patienceEndNanos;
         if (verdict == Verdict.WAITING) {
             judge(owner.peers(), nowNanos);
@@ -336,6 +406,11 @@ public final class RollbackDetector {
         if (--ticksToTell <= 0) {
             ticksToTell = BEAT_TICKS;
             hearsay.untold().forEach(node -> owner.batchTo(node, true).setHello(true));
+            changed |= hasPartings() && sightings.keepPartings();
+            if (verdict == Verdict.WAITING && vouchable) {
+                // A voter that they still hear may have told them since that it has parted from this server.
+                testimonies.keySet().forEach(node -> owner.batchTo(node, false).setHello(true));
+            }
         }
         if (!confirmed()) {
             return;
@@ -345,8 +420,11 @@ public final class RollbackDetector {
             if (beatSeen && !logging) {
                 log(syncedBeat + 1);
             } else {
-                announce();
+                announce(false);
             }
+        }
+        if (!announcedParted.equals(partedVoters())) {
+            announce(false);
         }
         if (absences.needsLogging() && !logging) {
             log(syncedBeat);
@@ -356,29 +434,53 @@ public final class RollbackDetector {
     private void judge(DiskPeers peers, long nowNanos) {
         // A disk without replicas has promised nothing, unless it is a copy from before it had any.
         Set<Long> required = peers.voters().isEmpty() && patient ? peers.watchers() : peers.voters();
-        long current = peers.all().stream()
+        // Other nodes were not told of every beat, so their sightings say nothing of when this disk stopped.
+        List<Testimony> current = peers.all().stream()
                 .map(testimonies::get)
                 .filter(testimony -> testimony != null && isCurrent(testimony, savedLagBeats))
-                .count();
-        boolean firstHand = testimonies.values().stream().anyMatch(this::isFirstHand);
-        boolean vouched = firstHand || 2 * current > peers.all().size();
+                .toList();
+        boolean firstHand = current.stream().anyMatch(this::isFirstHand);
+        boolean witnessed = firstHand || 2 * current.size() > peers.all().size();
+        long stoppedWithIt =
+                current.stream().filter(testimony -> !testimony.hasParted()).count();
         unheard.clear();
         peers.all().stream().filter(node -> !testimonies.containsKey(node)).forEach(unheard::add);
         unheard.forEach(node -> owner.batchTo(node, true).setHello(true));
         unheard.retainAll(peers.voters());
+        boolean vouched = witnessed
+                && (hadPartedFrom(unheard) || 2 * stoppedWithIt > peers.all().size());
         Set<Long> oldPeers = Sets.intersection(peers.all(), oldCopies);
         amongOldCopies = !firstHand && oldPeers.size() > 1;
+        vouchable = witnessed && !vouched && !amongOldCopies;
         if (amongOldCopies) {
             unheard.addAll(oldPeers);
             // In case what came from them was only late.
             oldPeers.forEach(node -> owner.batchTo(node, false).setHello(true));
         } else if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
             verdict = Verdict.CONFIRMED;
+            wasConfirmed = true;
             for (long node : unheard) {
                 absences.begin(node, syncsAtBoot);
                 silences.waited(node, nowNanos);
             }
         }
+    }
+
+    /** Whether, by the last that its witnesses heard, this disk cannot have gone on with any of these nodes. */
+    private boolean hadPartedFrom(Collection<Long> nodes) {
+        return trusted
+                || !hasPartings()
+                || testimonies.values().stream()
+                        .filter(testimony -> isCurrent(testimony, savedLagBeats))
+                        .flatMap(testimony -> testimony.getParted().getPeersList().stream())
+                        .filter(peer -> peer.getSyncs() <= syncsAtBoot)
+                        .map(Parted.Peer::getNode)
+                        .collect(toSet())
+                        .containsAll(nodes);
+    }
+
+    private boolean hasPartings() {
+        return owner.clusterVersion() >= PARTINGS_VERSION;
     }
 
     private boolean isFirstHand(Testimony testimony) {
@@ -409,18 +511,26 @@ public final class RollbackDetector {
                 beatSeen = false;
                 ticksToBeat = BEAT_TICKS;
             }
-            announce();
+            announce(false);
         });
     }
 
     /** Followers of one range have no other reason to talk to each other. */
-    private void announce() {
+    private void announce(boolean urgent) {
         DiskPeers peers = owner.peers();
+        // Those that a replica in doubt waits for may hold what this disk has lost, however long ago they parted.
+        voters = owner.isInDoubt() ? Set.of() : peers.voters();
+        announcedParted = partedVoters();
+        Parted word = sightings.partings.word(announcedParted, sightings);
         if (!peers.voters().isEmpty()) {
             for (long node : peers.all()) {
-                owner.batchTo(node, false).setHello(absences.of(node) != null);
+                owner.batchTo(node, urgent).setHello(absences.of(node) != null).setParted(word);
             }
         }
+    }
+
+    private List<Long> partedVoters() {
+        return voters.stream().filter(sightings.partings::hasPartedFrom).toList();
     }
 
     /** Fills in every batch of the log, so that the disk holds nothing from a peer without the proof that it got so far. */

@@ -2,6 +2,7 @@ package dev.meander.server.rollback;
 
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.NodeRecord.Sighting;
+import dev.meander.wire.Parted;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Testimony;
 import java.util.Collection;
@@ -24,6 +25,8 @@ final class Sightings {
     /** Those that no batch of the log has yet. */
     private final Map<Long, Sighting> unlogged = new HashMap<>();
 
+    final Partings partings;
+
     private final long tickNanos;
     private long awakeNanos;
     private long backlogEndNanos;
@@ -32,6 +35,7 @@ final class Sightings {
     Sightings(List<Sighting> saved, long tickNanos, long nowNanos) {
         saved.forEach(sighting -> byNode.merge(
                 sighting.getNode(), sighting, (one, later) -> later.getSyncs() >= one.getSyncs() ? later : one));
+        this.partings = new Partings(byNode.values());
         this.tickNanos = tickNanos;
         this.awakeNanos = nowNanos;
         this.backlogEndNanos = nowNanos;
@@ -57,8 +61,13 @@ final class Sightings {
         if (awakeNanos >= backlogEndNanos) {
             firstHand.add(node);
         }
+        partings.sighted(node);
+        if (batch.hasParted()) {
+            partings.hear(node, batch.getParted());
+        }
         Sighting seen = of(node);
         if (seen.getBoot() == batch.getBoot()
+                && !seen.hasParted()
                 && seen.getSyncs() == batch.getSyncs()
                 && seen.getBeat() >= batch.getBeat()) {
             return false;
@@ -74,6 +83,23 @@ final class Sightings {
         return true;
     }
 
+    /** Adds their partings to the sightings of nodes that this server has outlived. Returns whether there is more to save. */
+    boolean keepPartings() {
+        boolean changed = false;
+        for (Map.Entry<Long, Sighting> entry : byNode.entrySet()) {
+            Sighting seen = entry.getValue();
+            if (seen.hasParted() || partings.hasOutlived(seen.getNode())) {
+                Parted parted = partings.of(seen.getNode());
+                if (!seen.hasParted() || !seen.getParted().equals(parted)) {
+                    entry.setValue(seen.toBuilder().setParted(parted).build());
+                    unlogged.put(seen.getNode(), entry.getValue());
+                    changed = true;
+                }
+            }
+        }
+        return changed;
+    }
+
     void logWith(LogBatch.Builder batch) {
         batch.addAllSightings(unlogged.values());
         unlogged.clear();
@@ -81,6 +107,9 @@ final class Sightings {
 
     Testimony testimony(long node, long boot) {
         Testimony.Builder testimony = Testimony.newBuilder().setBoot(boot).setFirstHand(firstHand.contains(node));
+        if (partings.hasSighted(node) || of(node).hasParted()) {
+            testimony.setParted(partings.of(node));
+        }
         Sighting seen = byNode.get(node);
         return (seen == null ? testimony : testimony.setBeat(seen.getBeat())).build();
     }
@@ -88,6 +117,7 @@ final class Sightings {
     Collection<Sighting> without(LongPredicate gone) {
         byNode.keySet().removeIf(gone::test);
         firstHand.removeIf(gone::test);
+        partings.forget(gone);
         return byNode.values();
     }
 }

@@ -30,6 +30,16 @@
  * server waits, and says for whom. Only confirmed servers are sighted, or an old copy could gain a current sighting by
  * starting twice.
  *
+ * <h2>Partings</h2>
+ *
+ * A witness that is cut off sees what it would see if the server stopped, so a current sighting does not show that the
+ * server did not go on with a voter that is now silent. So with each beat a server names the voters that it has
+ * <em>parted</em> from, by not sighting them for two beats, and it says at once when it meets one again. A witness keeps
+ * the last word that either of two servers has said of the other. The second rule, and the third, hold only if every
+ * silent voter had parted from this disk, without having seen it further on. The exception is a majority that stopped
+ * when the server did, as in a loss of power. A witness that outlives a server saves its partings, so that a restart
+ * does not make it one of those. Where only a parting is missing, the operator may vouch in its place.
+ *
  * <h2>Several old copies</h2>
  *
  * When all disks are set back to copies made one after another, the last few have nobody to prove them old. They may be
@@ -59,8 +69,8 @@
  * <h2>The limit</h2>
  *
  * A copy is wrongly confirmed if (1) the peers that vouch lost touch with the server within a few beats of the copy's
- * making, (2) the server went on and was then set back to that copy, and (3) every peer that saw it go on is away. To
- * the peers that vouch this looks exactly like a server that lost power at that moment. So the server remembers whom it
+ * making, (2) the server went on and was then set back to that copy, (3) every peer that saw it go on is away, and (4)
+ * those had parted from it and came back unseen, or the peers that vouch lost power, or the operator is mistaken. So the server remembers whom it
  * went on without ({@code Absences}). If one of them returns with proof after the server has voted, the ranges may have
  * <em>forked</em>: each side holds writes that the other lacks. The one that returns is told so and refuses to run, so
  * that Raft does not overwrite its copy. In case it hears from their new leader first, no replica is overwritten or
