@@ -16,6 +16,7 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Details.Patch;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.testkit.KnownIssue;
@@ -318,6 +319,7 @@ class ExpiryScenarioTest {
         ahead.stop(true);
         ahead.computer.jumpWallClock(DAY);
         ahead.start();
+        Vouches.giveIfAsked(stage.cluster, ahead);
         stage.world.runFor(20 * SECONDS);
         stage.lead(bike(0).stored().homeKey(), ahead);
         stage.lead(Key.FIRST, ahead);

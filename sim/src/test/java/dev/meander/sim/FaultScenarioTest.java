@@ -15,6 +15,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.MajorityCheck;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.DiskImage;
@@ -163,6 +164,7 @@ class FaultScenarioTest {
         old.get(2).stop(true);
         stage.world.runFor(5 * SECONDS);
         old.get(0).start();
+        Vouches.giveIfAsked(stage.cluster, old.get(0));
         stage.cluster.await(
                 "an answer",
                 20,

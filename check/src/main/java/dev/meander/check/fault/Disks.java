@@ -65,8 +65,9 @@ final class Disks {
             case 1 -> rig.freeze(absent);
             default -> rig.cut((from, to) -> absent.contains(from) || absent.contains(to));
         }
-        // A copy from the very moment at which the third left is the limit that the guarantees state.
-        Tasks.sleep(Duration.ofSeconds(5));
+        if (random.nextBoolean()) {
+            Tasks.sleep(Duration.ofSeconds(5));
+        }
         rig.snapshot(old);
         expectService(target, "ground served beside a replica that was away");
         Tasks.sleep(random, 1000, 3000);
@@ -81,7 +82,7 @@ final class Disks {
         Tasks.sleep(Duration.ofSeconds(5));
         outages.probe(target.sample());
         if (rig.servers().size() == 3) {
-            expectWaitFor(holder, target);
+            outages.expectWaitFor(holder, target);
         }
         rig.start(List.of(holder));
         health.expectRebuild(old, "an old disk was rebuilt once the holder of its later writes was back");
@@ -99,7 +100,7 @@ final class Disks {
         rig.start(others);
         if (others.size() == 2) {
             Tasks.sleep(Duration.ofSeconds(5));
-            expectWaitFor(dead, target);
+            outages.expectWaitFor(dead, target);
         } else {
             expectService(target, "a cluster came back from a kill of all with one server dead");
         }
@@ -110,7 +111,7 @@ final class Disks {
     /** Two replicas of some ground start before their volumes are mounted. Mounting hides what they wrote since. */
     String unmounted() {
         List<String> waiting = new ArrayList<>();
-        return outages.loseMajority(
+        return outages.killMajority(
                 servers -> {
                     rig.kill(servers);
                     for (String server : servers) {
@@ -205,14 +206,5 @@ final class Disks {
 
     private void expectService(Target target, String what) {
         recorder.expect(WHOLE, what, probes.isServed(target.place()), target.replicas() + " " + outages.trouble());
-    }
-
-    private void expectWaitFor(String server, Target target) {
-        String failure = probes.failure(target.place());
-        recorder.expect(
-                WHOLE,
-                "ground that nobody could vouch for failed, naming whom it waits for",
-                failure.matches("(?s).*\\b" + server + "\\b.*"),
-                server + " is not in \"" + failure + "\"");
     }
 }

@@ -124,7 +124,7 @@ public final class Nemesis {
             }
             case BROKEN_LINK -> links.betweenServers(random);
             case CLIENT_LINK -> links.fromClients(random);
-            case MAJORITY_KILLED -> outages.loseMajority(rig::kill, server -> rig.start(List.of(server)), random);
+            case MAJORITY_KILLED -> outages.killMajority(rig::kill, server -> rig.start(List.of(server)), random);
             case MAJORITY_PAUSED -> outages.loseMajority(rig::freeze, server -> rig.thaw(List.of(server)), random);
             case MAJORITY_CUT -> cutMajority();
             case FREEZE_OTHERS -> outages.freezeOthers(random);

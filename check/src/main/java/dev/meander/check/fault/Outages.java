@@ -52,6 +52,16 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
 
     /** Takes two replicas of some ground away, and brings them back one at a time. */
     String loseMajority(Consumer<List<String>> takeAway, Consumer<String> bringBack, RandomGenerator random) {
+        return loseMajority(takeAway, bringBack, false, random);
+    }
+
+    /** The same for two that are killed together. The first to return needs the other's word, or the operator's. */
+    String killMajority(Consumer<List<String>> takeAway, Consumer<String> bringBack, RandomGenerator random) {
+        return loseMajority(takeAway, bringBack, true, random);
+    }
+
+    private String loseMajority(
+            Consumer<List<String>> takeAway, Consumer<String> bringBack, boolean killed, RandomGenerator random) {
         Target target = target(random);
         List<String> out = List.copyOf(target.replicas.subList(0, 2));
         takeAway.accept(out);
@@ -60,6 +70,13 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         probe(target.sample);
         long end = recorder.now();
         bringBack.accept(out.getFirst());
+        if (killed) {
+            Tasks.sleep(Outage.GRACE);
+            if (!probes.search(target.place)) {
+                expectWaitFor(out.getLast(), target);
+                var _ = Commands.report(rig.cluster, "vouch", out.getFirst());
+            }
+        }
         recorder.expect(
                 Promise.WHOLE,
                 "ground served again with two replicas",
@@ -69,6 +86,15 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         bringBack.accept(out.getLast());
         recorder.add(new Outage(Promise.WHOLE, out, start, end, target.layout, after));
         return out.toString();
+    }
+
+    void expectWaitFor(String server, Target target) {
+        String failure = probes.failure(target.place());
+        recorder.expect(
+                Promise.WHOLE,
+                "ground that nobody could vouch for failed, naming whom it waits for",
+                failure.matches("(?s).*\\b" + server + "\\b.*"),
+                server + " is not in \"" + failure + "\"");
     }
 
     /** Freezes all but the replicas of some ground, chosen to share as few as can be with the control range. */

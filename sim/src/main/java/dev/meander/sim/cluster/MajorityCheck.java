@@ -21,11 +21,13 @@ import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes two replicas from the range of one place. From 5 s later, writes there must be refused outright and queries
- * must fail, while ground that still has its majority answers. With one of the two back, the range serves again.
+ * must fail, while ground that still has its majority answers. With one of the two back, the range serves again. If
+ * that one has restarted it may instead wait for the other, and name it; the operator's word must then be enough.
  */
 public final class MajorityCheck {
     private final SimCluster cluster;
@@ -56,6 +58,7 @@ public final class MajorityCheck {
                 .filter(range -> !cluster.holders(range).containsAll(victims))
                 .toList();
         List<Runnable> repairs = victims.stream().map(this::takeAway).toList();
+        boolean restarts = !victims.getFirst().up();
         world.trace(() -> "majority lost: " + victims + ", leaving " + survivor);
         world.runFor(5 * SECONDS);
 
@@ -74,6 +77,12 @@ public final class MajorityCheck {
         checkOtherGround(client, spared);
 
         repairs.getFirst().run();
+        if (restarts) {
+            vouchIfItWaits(
+                    victims.getFirst(),
+                    victims.getLast(),
+                    () -> client.readNow(question).error());
+        }
         cluster.await("the range to serve with two replicas", 30, () -> {
             // The place may be on a border, with a neighbour that needs the other victim.
             MeanderException error = client.readNow(question).error();
@@ -82,6 +91,17 @@ public final class MajorityCheck {
                             .contains("range " + cluster.rangeOf(key).getId());
         });
         repairs.getLast().run();
+    }
+
+    private void vouchIfItWaits(Machine back, Machine away, Supplier<@Nullable MeanderException> search) {
+        if (Vouches.isAskedFor(cluster, back)) {
+            world.count("check.waits-for-the-other");
+            MeanderException error = search.get();
+            if (error != null && !error.toString().matches("(?s).*\\b" + away + "\\b.*")) {
+                throw new Violation("lost majority", "the error does not name " + away + ": " + error);
+            }
+            Vouches.give(cluster, back);
+        }
     }
 
     private void checkOtherGround(SimClient client, List<RangeDescriptor> spared) {
