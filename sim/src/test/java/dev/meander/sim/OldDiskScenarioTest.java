@@ -14,6 +14,7 @@ import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
@@ -23,6 +24,7 @@ import dev.meander.sim.world.Violation;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +91,15 @@ class OldDiskScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, down, 0", "2, down, 4", "3, paused, 0", "4, paused, 4", "5, cut off, 4", "6, cut off, 4"})
+    @CsvSource({
+        "1, down, 0",
+        "2, down, 4",
+        "3, paused, 0",
+        "4, paused, 4",
+        "5, cut off, 4",
+        "6, cut off, 4",
+        "7, cut off, 0"
+    })
     void aPeerThatWasAwayCannotVouch(long seed, String how, int secondsToCopy) {
         threeServers(seed);
         Runnable back = takeAway(n3, how);
@@ -132,7 +142,7 @@ class OldDiskScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 20", "5, 20"})
+    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 20", "5, 20"})
     void twoServeWhileOneOfThemRunsThroughout(long seed, int secondsBetween) {
         threeServers(seed);
         n3.stop(true);
@@ -148,6 +158,83 @@ class OldDiskScenarioTest {
         }
         n3.start();
         stage.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 4", "5, 9"})
+    void oneOfTwoThatStoppedTogetherWaitsForTheOtherOrForTheOperator(long seed, int servers) {
+        stage = new Stage(seed, servers, Map.of());
+        stage.put(bike(0), PLACE);
+        stage.rest();
+        stage.world.runFor(3 * SECONDS);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), PLACE)));
+        Machine back = holders.getFirst();
+        Machine dead = holders.getLast();
+        back.stop(true);
+        dead.stop(true);
+        stage.world.runFor(30 * SECONDS);
+        back.start();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(search().error()).hasMessageContainingAll("waits for " + dead, "meander vouch " + back);
+
+        Vouches.give(stage.cluster, back);
+        awaitItems(1);
+        int items = 1;
+        for (Machine restarted : List.of(holders.get(1), back)) {
+            stage.world.runFor(2 * SECONDS);
+            stage.put(bike(items++), PLACE);
+            restarted.stop(true);
+            stage.world.runFor(30 * SECONDS);
+            restarted.start();
+            awaitItems(items);
+        }
+        dead.start();
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPeerWhoseLinksBreakOneAfterTheOtherCannotVouch(boolean toTheCopiedFirst) {
+        threeServers(1);
+        List<Runnable> repairs = new ArrayList<>();
+        DiskImage copy = n1.drive.image.copy();
+        for (Machine lost : toTheCopiedFirst ? List.of(n1, n2) : List.of(n2, n1)) {
+            stage.world.runFor(5 * SECONDS);
+            repairs.add(stage.cluster.network.separate(List.of(n3.computer), List.of(lost.computer)));
+            copy = lost == n1 ? n1.drive.image.copy() : copy;
+        }
+        goOnAndRestore(copy);
+        stage.cluster.network.resetLinks(1);
+        repairs.forEach(Runnable::run);
+        n1.start();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("waits for n2");
+        n2.start();
+        awaitItems(11);
+        assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
+    }
+
+    @Test
+    void aPeerThatWasCutOffDoesNotSettleADecayedEndOfTheLog() {
+        threeServers(1, Map.of("reads.followers", "0", "checkpoint.ms", "60000"));
+        stage.lead(Stage.key(bike(1), PLACE), n1);
+        stage.lead(bike(1).stored().homeKey(), n1);
+        stage.world.runFor(3 * SECONDS);
+        Runnable back = takeAway(n3, "cut off");
+        long synced = n1.drive.image.syncedBatches();
+        stage.put(bike(1), PLACE);
+        n1.stop(true);
+        n2.stop(true);
+        for (long batch = n1.drive.image.syncedBatches(); batch > synced; batch--) {
+            n1.drive.image.tearLogTail(true);
+        }
+        n1.expectRebuild();
+        back.run();
+        n1.start();
+        stage.world.runFor(20 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("waits for n2");
+        n2.start();
+        awaitItems(2);
     }
 
     @ParameterizedTest
@@ -261,15 +348,21 @@ class OldDiskScenarioTest {
         assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
     }
 
-    /** The limit: n3 cannot tell this from n1 and n2 losing power at the moment of the copy. */
+    private void vouchForN1ByMistake() {
+        stage.world.runFor(10 * SECONDS);
+        assertThat(n1.host().confirmed()).isFalse();
+        Vouches.give(stage.cluster, n1);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void aCopyMadeAsTheOnlyPeerLeftWasCutOffIsMissedButHarmsNoOtherCopy(long seed) {
+    void aCopyThatIsVouchedForByMistakeHarmsNoOtherCopy(long seed) {
         threeServers(seed);
         Runnable back = takeAway(n3, "cut off");
         goOnAndRestore(n1.drive.image.copy());
         back.run();
         n1.start();
+        vouchForN1ByMistake();
         awaitItems(1);
         stage.world.runFor(3 * SECONDS);
         IntStream.range(20, 120).forEach(number -> stage.put(bike(number), PLACE));
@@ -297,6 +390,7 @@ class OldDiskScenarioTest {
         Runnable fromN3 = stage.cluster.network.separate(List.of(n2.computer), List.of(n3.computer));
         back.run();
         n1.start();
+        vouchForN1ByMistake();
         stage.world.runFor(15 * SECONDS);
         IntStream.range(20, 120).forEach(number -> stage.put(bike(number), PLACE));
         for (Key key : List.of(Stage.key(bike(0), PLACE), bike(1).stored().homeKey())) {

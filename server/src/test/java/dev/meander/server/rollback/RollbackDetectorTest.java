@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.Ids;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Detectors that are wired straight to each other, each a peer of all the rest. */
@@ -30,6 +33,9 @@ class RollbackDetectorTest {
     private final List<Server> servers = new ArrayList<>();
     private long now;
     private long boots;
+    private int version = 2;
+    /** Pairs of servers that cannot reach each other. */
+    private final Set<Set<Long>> broken = new HashSet<>();
 
     private record Image(NodeRecord record, long syncs) {}
 
@@ -41,9 +47,12 @@ class RollbackDetectorTest {
         boolean running;
         boolean cutOff;
         boolean forked;
+        boolean inDoubt;
+        /** It shares no range with the others. */
+        boolean stranger;
 
         Image copy() {
-            NodeRecord.Builder record = NodeRecord.newBuilder().setCluster(1);
+            NodeRecord.Builder record = NodeRecord.newBuilder().setCluster(1).setNode(id);
             detector.save(record, node -> false);
             return new Image(record.build(), syncs);
         }
@@ -71,6 +80,16 @@ class RollbackDetectorTest {
         }
 
         @Override
+        public int clusterVersion() {
+            return version;
+        }
+
+        @Override
+        public boolean isInDoubt() {
+            return inDoubt;
+        }
+
+        @Override
         public long syncedBatches() {
             return syncs;
         }
@@ -89,7 +108,9 @@ class RollbackDetectorTest {
         @Override
         public DiskPeers peers() {
             Set<Long> others = new TreeSet<>();
-            servers.stream().filter(other -> other.id != id).forEach(other -> others.add(other.id));
+            servers.stream()
+                    .filter(other -> other.id != id && !stranger && !other.stranger)
+                    .forEach(other -> others.add(other.id));
             return new DiskPeers(others, Set.of());
         }
 
@@ -129,7 +150,7 @@ class RollbackDetectorTest {
 
     private void deliver(Server from, PeerBatch batch) {
         Server to = servers.get((int) batch.getTo());
-        if (to.running && !to.cutOff && !from.cutOff) {
+        if (to.running && !to.cutOff && !from.cutOff && !broken.contains(Set.of(from.id, to.id))) {
             var _ = to.detector.admit(batch, now);
         }
     }
@@ -197,6 +218,7 @@ class RollbackDetectorTest {
     void aPeerThatRanThroughoutVouchesAloneOnceTheOthersHaveHadTheirTime() {
         Server first = cluster(3);
         servers.get(2).running = false;
+        run(3);
         first.running = false;
         run(100);
         first.restart();
@@ -234,6 +256,7 @@ class RollbackDetectorTest {
     void aServerThatNobodyHearsLogsNoBeatsAndSoCanStillBeVouchedFor() {
         Server first = cluster(3);
         servers.get(2).running = false;
+        run(3);
         first.cutOff = true;
         run(100);
         first.cutOff = false;
@@ -306,7 +329,7 @@ class RollbackDetectorTest {
         assertThat(servers).allMatch(server -> server.verdict() == CONFIRMED && !server.forked);
     }
 
-    /** The second is cut off as the first is copied, and the third, which sees the first go on, then stops. */
+    /** The second is cut off as the first is copied, and the third, which sees the first go on, then stops. The operator is mistaken. */
     private Server wronglyConfirmed() {
         Server first = cluster(3);
         servers.get(1).cutOff = true;
@@ -315,6 +338,9 @@ class RollbackDetectorTest {
         servers.get(2).running = false;
         servers.get(1).cutOff = false;
         first.start(copy);
+        run(100);
+        assertThat(first.verdict()).isEqualTo(WAITING);
+        assertThat(first.detector.vouch(now)).isTrue();
         run(100);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
         return first;
@@ -357,6 +383,7 @@ class RollbackDetectorTest {
         Server first = cluster(3);
         Server absent = servers.get(2);
         absent.running = false;
+        run(3);
         first.restart();
         run(5);
         vote(first);
@@ -368,5 +395,187 @@ class RollbackDetectorTest {
         run(5);
         assertThat(absent.forked).isFalse();
         assertThat(first.verdict()).isEqualTo(setBack ? OUTDATED : CONFIRMED);
+    }
+
+    private static Members groupOf(int... nodes) {
+        Members.Builder group = Members.newBuilder();
+        for (int node : nodes) {
+            group.addVoters(Ids.replica(node, 1));
+        }
+        return group.build();
+    }
+
+    private void assertWaitsForTheSecond(Server first) {
+        run(20);
+        assertThat(first.verdict()).isEqualTo(WAITING);
+        assertThat(first.detector.state().getAwaitedList()).containsExactly(1L);
+        assertThat(first.detector.state().getVouchable()).isTrue();
+    }
+
+    /** The first two go on by themselves, and stop. The others lose the second so long after the first, or before it. */
+    private Server setBackBehindItsWitnesses(int size, int secondsBetween) {
+        Server first = cluster(size);
+        Image copy = first.copy();
+        for (long lost : secondsBetween < 0 ? List.of(1L, 0L) : List.of(0L, 1L)) {
+            servers.subList(2, size).forEach(witness -> broken.add(Set.of(witness.id, lost)));
+            copy = lost == 0 ? first.copy() : copy;
+            run(Math.abs(secondsBetween));
+        }
+        run(10);
+        servers.get(1).running = false;
+        broken.clear();
+        first.start(copy);
+        return first;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 5", "3, -5", "4, 0", "4, 5", "4, -5", "9, 0", "9, 5", "9, -5"})
+    void peersThatLostTwoWhichStillHeardEachOtherVouchForNeither(int size, int secondsBetween) {
+        Server first = setBackBehindItsWitnesses(size, secondsBetween);
+        assertWaitsForTheSecond(first);
+
+        servers.subList(2, size).forEach(Server::restart);
+        first.restart();
+        run(20);
+        assertThat(first.verdict()).as("after a restart of all that run").isEqualTo(WAITING);
+
+        servers.get(1).restart();
+        run(1);
+        assertThat(first.verdict()).isEqualTo(OUTDATED);
+    }
+
+    @Test
+    void aVoterThatOutlivedTheDiskAndSaidSoIsNotWaitedFor() {
+        Server first = cluster(3);
+        first.running = false;
+        run(3);
+        servers.get(1).running = false;
+        first.restart();
+        run(4);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+        assertThat(first.detector.rulesOutLossIn(groupOf(0, 1, 2))).isTrue();
+    }
+
+    @Test
+    void norIsOneThatCannotReachItAndSaysSoLater() {
+        Server first = cluster(3);
+        broken.add(Set.of(0L, 1L));
+        first.restart();
+        run(5);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @Test
+    void butItIsIfItSaidThatItHadSeenTheDiskFurtherOn() {
+        Server first = cluster(3);
+        broken.add(Set.of(0L, 2L));
+        Image copy = first.copy();
+        run(5);
+        first.running = false;
+        run(5);
+        servers.get(1).running = false;
+        broken.clear();
+        first.start(copy);
+        assertWaitsForTheSecond(first);
+    }
+
+    @Test
+    void andAgainOnceTheTwoHaveMet() {
+        Server first = cluster(3);
+        broken.add(Set.of(0L, 1L));
+        run(5);
+        broken.clear();
+        deliver(servers.get(1), servers.get(1).signed(0));
+        deliver(first, first.signed(2));
+        servers.get(1).running = false;
+        first.restart();
+        assertWaitsForTheSecond(first);
+    }
+
+    @Test
+    void whoHadPartedIsRememberedThroughALossOfPower() {
+        Server first = cluster(5);
+        servers.get(1).running = false;
+        run(5);
+        first.running = false;
+        run(10);
+        servers.subList(2, 5).forEach(Server::restart);
+        first.restart();
+        run(4);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @Test
+    void theOperatorStandsInForNoWitness() {
+        Server first = cluster(3);
+        servers.get(1).running = false;
+        servers.get(2).restart();
+        first.restart();
+        run(10);
+        assertThat(first.detector.state().getVouchable()).isFalse();
+        assertThat(first.detector.vouch(now)).isFalse();
+        assertThat(first.verdict()).isEqualTo(WAITING);
+    }
+
+    @Test
+    void aDoubtThatAVoterCouldNotEndOutlastsARestart() {
+        Server first = cluster(5);
+        servers.get(1).running = false;
+        servers.stream().filter(server -> server.running).forEach(Server::restart);
+        first.inDoubt = true;
+        run(10);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+        first.batchTo(2, true).setHello(true);
+        deliver(first, first.signed(2));
+        run(1);
+        assertThat(first.detector.vouchedFirstHandBy(2)).isFalse();
+
+        first.restart();
+        run(10);
+        assertThat(first.detector.rulesOutLossIn(groupOf(0, 1, 2))).isFalse();
+    }
+
+    /** Servers of the last release say nothing of their partings, and a roll must go on with one of them dead. */
+    @Test
+    void atTheFirstClusterVersionNothingIsSavedOrAskedOfPartings() {
+        version = 1;
+        Server first = cluster(3);
+        servers.get(1).running = false;
+        first.restart();
+        run(10);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+        assertThat(first.copy().record.getSightingsList()).noneMatch(NodeRecord.Sighting::hasParted);
+    }
+
+    @Test
+    void aServerThatIsToldOfNoBeatsIsNoWitness() {
+        version = 1;
+        Server first = cluster(4);
+        Server stranger = servers.get(3);
+        stranger.stranger = true;
+        Image copy = first.copy();
+        run(10);
+        servers.subList(1, 3).forEach(server -> server.running = false);
+        first.start(copy);
+        first.batchTo(stranger.id, true).setHello(true);
+        run(10);
+        assertThat(first.verdict()).isEqualTo(WAITING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aForkIsReportedAlsoIfHearsayExposesTheDiskFirst(int teller) {
+        Server first = wronglyConfirmed();
+        vote(first);
+        Server ahead = servers.get(2);
+        ahead.restart();
+        DiskProgress said = DiskProgress.newBuilder().setBoot(1).setSyncs(1000).build();
+        PeerBatch news = servers.get(teller).signed(0).toBuilder()
+                .clearSeenSyncs()
+                .setSaidOfReceiver(said)
+                .build();
+        deliver(servers.get(teller), news);
+        run(1);
+        assertThat(ahead.forked).isTrue();
     }
 }
