@@ -151,8 +151,8 @@ final class DiskLosses {
     }
 
     /**
-     * Whether the guarantees cover going back to this copy: it is the only old disk, and no server last saw it just
-     * when the copy was made.
+     * Whether the guarantees cover going back to this copy: it is the only old disk, and any server that last saw it
+     * just when the copy was made has run on, and knows of nobody that it had parted from.
      */
     private boolean isWithinTheLimit(Machine victim, NodeRecord copy, long syncs) {
         if (cluster.machines.stream().anyMatch(machine -> machine.restored)
@@ -167,7 +167,8 @@ final class DiskLosses {
         return sightings.stream().anyMatch(seen -> seen.getSyncs() > syncs)
                 && sightings.stream()
                         .allMatch(seen -> seen.getSyncs() > syncs
-                                || seen.getBeat() + lagBeats < copy.getHistory().getBeat());
+                                || seen.getBeat() + lagBeats < copy.getHistory().getBeat()
+                                || (seen.hasParted() && seen.getParted().getPeersCount() == 0));
     }
 
     private SavedState read(DiskImage image) {

@@ -309,7 +309,10 @@ public final class Nemesis {
         Machine ahead =
                 world.pick(others.stream().filter(machine -> machine != behind).toList());
         DiskImage copy = forgetful.drive.image.copy();
-        world.runFor(WITNESS_NANOS);
+        // At cluster version 1, a peer that is cut off as the copy is made would vouch for it.
+        if (!forgetful.up() || forgetful.host().version().current() == 1 || world.chance(0.5)) {
+            world.runFor(WITNESS_NANOS);
+        }
         Runnable reconnect = isolate(behind, true);
         world.runFor(world.between(SECONDS, 5 * SECONDS));
         forgetful.stop(true);
