@@ -57,7 +57,14 @@ final class RecoverCommand extends ClientCommand {
         return Coordinators.run(
                 "recover",
                 cluster,
-                loop -> new Recovery(loop, loop, options.servers(), options.cluster(), passBytes, LookFiles.ofUser(terminal()::say), terminal()::say)
+                loop -> new Recovery(
+                                loop,
+                                loop,
+                                options.servers(),
+                                options.cluster(),
+                                passBytes,
+                                LookFiles.ofUser(terminal()::say),
+                                terminal()::say)
                         .start(acceptLoss, plan));
     }
 

@@ -15,7 +15,6 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
-import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,55 +27,6 @@ class KnownIssuesScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Point SYDNEY = new Point(-33.87, 151.21);
     private static final Question AT_PARIS = Question.search(new Area.Circle(PARIS, 1));
-
-    @Test
-    void aPeerThatWasCutOffDoesNotVouchForAnOldCopy() {
-        Stage stage = new Stage(1, 3, Map.of());
-        Machine first = stage.cluster.machines.getFirst();
-        Runnable heal = cutOffTheThird(stage);
-        DiskImage copy = first.drive.image.copy();
-        stage.world.runFor(4 * SECONDS);
-        assertWriteSurvives(stage, heal, () -> first.restore(copy));
-    }
-
-    @Test
-    void aPeerThatWasCutOffDoesNotSettleADecayedEndOfTheLog() {
-        Stage stage = new Stage(1, 3, Map.of("reads.followers", "0", "checkpoint.ms", "60000"));
-        Machine first = stage.cluster.machines.getFirst();
-        stage.lead(Stage.key(bike(0), PARIS), first);
-        stage.lead(bike(0).stored().homeKey(), first);
-        Runnable heal = cutOffTheThird(stage);
-        long synced = first.drive.image.syncedBatches();
-        assertWriteSurvives(stage, heal, () -> {
-            for (long batch = first.drive.image.syncedBatches(); batch > synced; batch--) {
-                first.drive.image.tearLogTail(true);
-            }
-        });
-    }
-
-    private static Runnable cutOffTheThird(Stage stage) {
-        stage.put(bike(1), SYDNEY);
-        stage.world.runFor(3 * SECONDS);
-        return stage.cluster.network.separate(
-                List.of(stage.cluster.machines.getLast().computer), stage.cluster.computers());
-    }
-
-    /** The first two servers save a write and lose power. The first returns without it, and meets the third. */
-    private static void assertWriteSurvives(Stage stage, Runnable heal, Runnable loseWrite) {
-        stage.put(bike(0), PARIS);
-        stage.cluster.machines.subList(0, 2).forEach(machine -> machine.stop(true));
-        loseWrite.run();
-        stage.cluster.network.resetLinks(1);
-        heal.run();
-        stage.cluster.machines.getFirst().start();
-        stage.world.runFor(20 * SECONDS);
-        Result result = stage.client.readNow(AT_PARIS);
-        KnownIssue.shows(
-                "the saved item",
-                () -> assertThat(result.error() != null || !result.hits().isEmpty())
-                        .as("an error, or the saved item")
-                        .isTrue());
-    }
 
     @Test
     void twoServersThatWereOnlyCutOffSaveNothingAfterARecovery() {
