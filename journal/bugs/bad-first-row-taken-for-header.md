@@ -18,6 +18,8 @@ A header has two different names for its two coordinates, each with a letter bef
 and degrees with minutes. A list of placeholders was the first idea, but every language has its own. Two different words, such as `n/a` and `unknown`,
 still cannot be told from names; the note then says which line was taken for the header.
 
+A model testing the clients then got `A1,N52.5,E13.4` past that rule. A name may now neither start with a hemisphere and its degrees nor hold a decimal number.
+
 ## Cost
 
 None.

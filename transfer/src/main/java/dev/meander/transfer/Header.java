@@ -29,8 +29,8 @@ record Header(char separator, long line, List<String> names, boolean present) {
 
     private static final List<String> PLAIN = List.of("layer", "id", "lat", "lon", "value");
 
-    /** A letter before any digit. */
-    private static final Pattern NAME = Pattern.compile("[^\\p{L}\\p{N}]*+\\p{L}");
+    /** A letter before any digit, but neither a hemisphere with its degrees nor anything with a decimal number. */
+    private static final Pattern NAME = Pattern.compile("(?!.*\\d[.,]\\d)[^\\p{L}\\p{N}]*+(?![NSEW]\\W*\\d)\\p{L}");
 
     /** The first rows of the file, under one separator. */
     private record Split(char separator, List<TableRecord> rows) {

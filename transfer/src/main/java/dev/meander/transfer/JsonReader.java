@@ -160,7 +160,10 @@ final class JsonReader {
     /** Fills the record, but for a wrapper's lists, whose items it reads. Returns whether there were such lists. */
     private boolean readObject(JsonParser json, JsonRecord record, boolean wrapper, LongSupplier line) {
         if (!json.isExpectedStartObjectToken()) {
-            json.skipChildren();
+            if (json.isExpectedStartArrayToken()) {
+                // It may hold items, if the list that it is in has none.
+                record.nested.put("", JsonText.of(json));
+            }
             record.fault = "an item must be a JSON object";
             return false;
         }

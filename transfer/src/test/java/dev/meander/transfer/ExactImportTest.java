@@ -44,7 +44,16 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"k1,n/a,n/a", "k1,NULL,null", "k1,-,?", "k1,52°31'N,13°24'E"})
+    @ValueSource(
+            strings = {
+                "k1,n/a,n/a",
+                "k1,NULL,null",
+                "k1,-,?",
+                "k1,52°31'N,13°24'E",
+                "k1,N52.5,E13.4",
+                "k1,S 33 52,E 151 12",
+                "k1,lat=52.5,lon=13.4"
+            })
     void aFirstRowWithoutAPositionIsBadWhateverItsId(String first) {
         Reading reading = numbered(first + "\nk2,10.5,20.5\n");
         assertThat(reading.bad).singleElement().asString().startsWith("1:");
@@ -100,6 +109,16 @@ class ExactImportTest {
                         .rows)
                 .extracting(Row::id)
                 .containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void listsOfItemsAreFoundAsElementsOfLists() {
+        Reading reading = read(
+                "a.json",
+                "{`depots`:[{`id`:`a`,`lat`:1,`lon`:2}],`bounds`:[[1,2],[3,4]],"
+                        + "`routes`:[[{`id`:`b`,`lat`:3,`lon`:4}],[[{`id`:`c`,`lat`:5,`lon`:6}]]]}");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a", "b", "c");
+        assertThat(reading.bad).isEmpty();
     }
 
     @Test
