@@ -170,9 +170,9 @@ final class MergedRows {
                     nextBlock = sound;
                     return true;
                 }
-                Span keys = run.keysOf(nextBlock++);
-
-                visible.forEach(wanted -> lost.add(wanted.intersect(keys)));
+                for (Span keys : run.keysOfRows(nextBlock++)) {
+                    visible.forEach(wanted -> lost.add(wanted.intersect(keys)));
+                }
             }
             return false;
         }

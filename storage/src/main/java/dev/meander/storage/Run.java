@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,6 +143,21 @@ final class Run implements AutoCloseable {
         return new Span(block == 0 ? lowest : key((block - 1) * INDEX_ENTRY_BYTES), keyAfter(block));
     }
 
+    /**
+     * As {@link #keysOf}, but closer for the one block that goes from the ground to the homes. In a small run that has a
+     * few rows, and lies between nearly all keys.
+     */
+    List<Span> keysOfRows(int block) {
+        Span keys = keysOf(block);
+        if (marksAt < 0 || !keys.overlaps(Span.GROUND) || lastCell(block) < Key.FIRST_HOME.cell()) {
+            return List.of(keys);
+        }
+        return IntStream.range(marksBefore(block), marksBefore(block + 1))
+                .mapToObj(row ->
+                        Marks.keysOf(mark(row), lowCell(block), lastCell(block)).intersect(keys))
+                .toList();
+    }
+
     /** The least key above all in the block. */
     Key keyAfter(int block) {
         return Key.min(key(block * INDEX_ENTRY_BYTES).next(), Key.END);
@@ -160,10 +176,10 @@ final class Run implements AutoCloseable {
         if (marksAt < 0 || marksBefore(block) == marksBefore(block + 1)) {
             return true;
         }
-        long low = block == 0 ? 0 : lastCell(block - 1);
+        long low = lowCell(block);
         char least = Marks.of(start.cell(), low, lastCell(block));
         for (int row = marksBefore(block), rows = marksBefore(block + 1); row < rows; row++) {
-            char mark = index.getChar(marksAt + GUIDE_ENTRY_BYTES * blocks + Character.BYTES * row);
+            char mark = mark(row);
             if (mark >= least) {
                 return mark <= Marks.of(end.cell(), low, lastCell(block));
             }
@@ -265,6 +281,14 @@ final class Run implements AutoCloseable {
 
     private long lastCell(int block) {
         return index.getLong(block * INDEX_ENTRY_BYTES);
+    }
+
+    private long lowCell(int block) {
+        return block == 0 ? 0 : lastCell(block - 1);
+    }
+
+    private char mark(int row) {
+        return index.getChar(marksAt + GUIDE_ENTRY_BYTES * blocks + Character.BYTES * row);
     }
 
     private int marksBefore(int block) {

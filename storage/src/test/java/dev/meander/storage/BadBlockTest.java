@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,37 @@ class BadBlockTest {
             driver.checkpoint(erase);
             await(driver, () -> Files.notExists(run));
             assertThat(driver.read(Span.ALL)).hasSizeBetween(ROWS - 6, ROWS - 4);
+        }
+    }
+
+    @Test
+    void aSmallRunLosesOnlyTheKeysAroundItsRows() throws IOException {
+        List<Key> keys = List.of(new Key(1L << 58, 7), Key.home(1), Key.home(1L << 62), Key.home(Long.MAX_VALUE));
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            Changes few = new Changes();
+            keys.forEach(key -> few.putRow(key, new byte[1], new byte[10]));
+            driver.checkpoint(few);
+            Folders.flipBit(run.resolveSibling("2.run"), 30);
+
+            SpanSet skipped = new SpanSet();
+            Disk.RowReader salvager = new Disk.RowReader() {
+                @Override
+                public void row(Key key, byte[] name, byte[] value) {}
+
+                @Override
+                public boolean salvages() {
+                    return true;
+                }
+
+                @Override
+                public void skipped(Span lost) {
+                    skipped.add(lost);
+                }
+            };
+            driver.await(done -> driver.disk.read(Span.ALL, salvager, _ -> done.run(), done));
+            assertThat(keys).allMatch(skipped::contains);
+            assertThat(skipped.spans())
+                    .allMatch(span -> span.end().cell() - span.start().cell() <= 1L << 47);
         }
     }
 

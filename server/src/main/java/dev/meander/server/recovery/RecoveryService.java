@@ -99,6 +99,7 @@ public final class RecoveryService {
                 });
             case SEARCH -> SetAsideSearch.run(request, setAside, this::parse, page -> answer(page, reply));
             case BORROW -> ifObeyed(request, reply, () -> borrow(request, reply));
+            case DENY -> ifObeyed(request, reply, () -> deny(request.getDeny(), reply));
             case LEND ->
                 ifObeyed(request, reply, () -> {
                     request.getLend().getStepsList().forEach(lent::add);
@@ -205,6 +206,14 @@ public final class RecoveryService {
                                 copy,
                                 List.of(span),
                                 built -> answer(SetAsideSearch.pageOf(RowTable.of(built.rows()), span), reply)));
+    }
+
+    private void deny(RecoveryRequest.Deny deny, Consumer<Message.Builder> reply) {
+        Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+        open(
+                deny.getHome(),
+                failed,
+                (shelf, home) -> Denial.run(shelf, home, deny.getItemsList(), denied -> answer(denied, reply), failed));
     }
 
     private void open(Copy source, Consumer<String> failed, BiConsumer<Shelf, ReplicaRecord> opened) {

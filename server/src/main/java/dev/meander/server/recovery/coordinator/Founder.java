@@ -2,7 +2,6 @@ package dev.meander.server.recovery.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.HashMultiset;
@@ -11,7 +10,6 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
-import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -90,26 +88,12 @@ final class Founder {
         }
         discard.getRevivedList().forEach(session.map::learn);
         // First, since founding a range may delete a replica that is to lend.
-        return session.each(plan.loans(), loan -> lend(loan, loan.span().start()))
+        return new Lending(session, plan)
+                .run()
                 .thenCompose(_ -> session.each(byNode.keySet(), node -> reviveOn(node, byNode.get(node))))
                 .thenCompose(_ -> session.each(
                         census.answers().keySet(),
                         node -> session.ask(node, RecoveryRequest.newBuilder().setDiscard(discard))));
-    }
-
-    private CompletableFuture<Void> lend(Plan.Loan loan, Key from) {
-        if (from.equals(loan.span().end())) {
-            return completedFuture(null);
-        }
-        RecoveryRequest.Builder borrow = RecoveryRequest.newBuilder().setKey(Wire.of(from));
-        borrow.getBorrowBuilder()
-                .setSource(loan.lender())
-                .setEnd(Wire.of(loan.span().end()));
-        return session.ask(loan.lender().getNode(), borrow).thenCompose(page -> {
-            RecoveryRequest.Builder lend = RecoveryRequest.newBuilder();
-            lend.getLendBuilder().addAllSteps(page.getFoundList());
-            return session.ask(loan.best().getNode(), lend).thenCompose(_ -> lend(loan, Wire.key(page.getNext())));
-        });
     }
 
     /** Replicas go first, since another range that is founded here deletes those that it overlaps. */

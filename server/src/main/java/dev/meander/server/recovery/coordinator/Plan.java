@@ -39,8 +39,9 @@ import org.jspecify.annotations.Nullable;
  * @param lost the keys that need new ranges
  * @param givenUp the nodes that must never serve again with their present disks
  * @param revivals in key order; together they have exactly the lost keys
+ * @param damagedHomes the best copies of those homes that start empty for a bad block
  */
-record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<Loan> loans) {
+record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<Loan> loans, List<Copy> damagedHomes) {
     /** The keys of a bad block in the best copy, at which an older copy may have items that it lacks. */
     record Loan(Span span, Copy lender, Copy best) {}
 
@@ -94,7 +95,13 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<
                 lost.add(Wire.span(leader.getRange()));
             }
         }
-        return new Plan(lost, givenUp, revivals, loans);
+        List<Copy> damagedHomes = revivals.stream()
+                .filter(revival -> revival.copies.isEmpty() && Span.HOMES.contains(revival.span.start()))
+                .flatMap(revival -> rank(parts, revival.span.start()).stream().limit(1))
+                .map(Part::copy)
+                .distinct()
+                .toList();
+        return new Plan(lost, givenUp, revivals, loans, damagedHomes);
     }
 
     /** The ground that would start empty. */
@@ -122,7 +129,7 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<
         Key start = span.start();
         Part previous = null;
         for (Key end : cuts.subSet(span.start(), false, span.end(), true)) {
-            List<Part> ranked = rank(parts, start);
+            List<Part> ranked = usable(rank(parts, start), start);
             Part best = ranked.isEmpty() ? null : ranked.getFirst();
             if (best != null && best.equals(previous)) {
                 Revival last = revivals.removeLast();
@@ -154,12 +161,14 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<
                         .thenComparing(part -> part.copy.getFolder().isEmpty())
                         .reversed())
                 .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toList()));
-        List<Part> ranked = byRange.values().stream()
+        return byRange.values().stream()
                 .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
                 .flatMap(List::stream)
                 .toList();
-        // A home with rows missing would deny items that exist, and an older one would bring deleted ones back. It can
-        // be rebuilt from the ground instead.
+    }
+
+    /** A home with rows missing would deny items that exist, and an older one would bring deleted ones back. It can be rebuilt from the ground instead. */
+    private static List<Part> usable(List<Part> ranked, Key key) {
         return Span.HOMES.contains(key)
                 ? ranked.stream().takeWhile(part -> !part.damaged.contains(key)).toList()
                 : ranked;
