@@ -85,8 +85,9 @@ public final class Main {
         }
         Main main = new Main(terminal);
         CommandLine line = new CommandLine(main)
-                // An id or a value may begin with @.
+                // An id or a value may begin with @, and one that begins with -h or -l must not pass for that option.
                 .setExpandAtFiles(false)
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Double.class, Main::decimal)
                 .registerConverter(double.class, Main::decimal)

@@ -44,6 +44,12 @@ class UsersTextTest {
                 .exits(Exit.INVALID, "is not a decimal number");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"delete -hQ3k9", "put a 1 2 -hello", "put a 1 2 -lovely"})
+    void aWordThatStartsLikeAShortOptionIsNotTakenForIt(String command) {
+        Run.meander((Object[]) (command + " --cluster " + dir).split(" ")).exits(Exit.INVALID, "For more: meander");
+    }
+
     @Test
     void aBadRowCannotCommandTheTerminal() throws IOException {
         Path rows = Files.writeString(
