@@ -299,9 +299,10 @@ public final class SimClient {
             world.trace(() -> "ends " + read + " " + error);
             running--;
             boolean isQuery = question.kind() != Read.Kind.GET && question.kind() != Read.Kind.EXPORT;
+            // Of the documented 85%, clocks that differ take a tenth, and a reply takes its time.
             boolean excused = isQuery
                     && String.valueOf(error).contains("for longer than")
-                    && world.now() - begin > retentionNanos / 2;
+                    && world.now() - begin > retentionNanos * 0.75 - 150 * World.MILLIS;
             if (error != null && !excused) {
                 failed(error);
             }
