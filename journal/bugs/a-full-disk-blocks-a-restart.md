@@ -1,15 +1,16 @@
 # With one full disk, a restart of all three servers leaves the cluster down
 
-**Open.**
-
 **Found by** a model testing faults of disks.
 
-**How it shows.** Another program keeps one server's volume full, and has taken the ballast's room too. All three servers are killed and started. That one waits for space before it
-listens, and the other two wait for its word on their disks. All is served within seconds of some room being made.
+**How it showed.** Another program kept one server's volume full, and had taken the ballast's room too. All three servers were killed and started. That one waited for space before it
+listened, and the other two waited for its word on their disks.
 
-**Cause.** `FileDisk` writes the manifest and the log's last group anew before it is open, since what it has read may be in the page cache alone.
+**Cause.** `FileDisk` wrote the manifest and the log's last group anew before it was open, since what it has read may be in the page cache alone.
 
-**Fix.** None was tried. Doing those writes later would let replicas vouch for entries that may not be on the disk. Opening the folder as a damaged one would have it set aside. The server needs a third way
-to start, in which it only testifies, and which ends once there is room.
+**Fix.** If those writes find no room, the disk opens without them and does them first of all its work, once there is room. Until then the server listens and testifies, but its disk is not
+confirmed, so it promises nothing on what it has read. `status` shows it as `full`. Opening the folder read-only, as a damaged one, was weighed: that drops checkpoints and
+reports them durable, which is safe only for a disk that will never serve again.
 
-**Test.** `FullDiskTest.aFolderOpensOnAFullDiskThatHasTakenItsBallast` is expected to fail. It shows the wait, and not the peers.
+**Cost.** None. The full server still serves nothing until it has some room.
+
+**Test.** `FullDiskTest.aFolderOpensOnAFullDiskThatHasTakenItsBallast` and `RollbackDetectorTest.aServerWithoutRoomToStartTestifiesButIsNotConfirmed`.

@@ -40,6 +40,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Workers workers;
     private long upkeeps;
 
+    /** The writes that must come before any other. Null once they are done, since it holds all that was read. */
+    private volatile @Nullable Settling settling;
+
+    private interface Settling {
+        void run(Space.Patience patience) throws IOException;
+    }
+
     // The loop's own.
     private @Nullable Recovered recovered;
     private long checkpoints;
@@ -65,33 +72,31 @@ public final class FileDisk implements Disk, AutoCloseable {
         LogReader.Contents contents = stored.log;
         Manifest manifest = new Manifest(folder.data(), stored.manifest);
         Checkpoint checkpoint = manifest.latest().checkpoint();
-        long end = contents.end();
-        if (!readOnly) {
-            if (contents.doubtful()) {
-                LOG.warn("the log fails its checksum at its end, sector {}, and is cut there", contents.end());
-            }
-            space.retryWhileFull(() -> folder.migrate(stored.manifest));
+        if (!readOnly && contents.doubtful()) {
+            LOG.warn("the log fails its checksum at its end, sector {}, and is cut there", contents.end());
+        }
+        settling = patience -> {
+            patience.run(() -> folder.migrate(stored.manifest));
 
             // What was read may be in the page cache alone. And the doubt must be on record before its cause is erased.
             Commit again =
                     new Commit(manifest.latest().sequence() + 1, checkpoint, found.doubtfulTail(), stored.runs.ids());
-            space.retryWhileFull(() -> manifest.write(again, Map.of()));
+            patience.run(() -> manifest.write(again, Map.of()));
             files.deleteStrays();
-            end = segments.settle(contents, space);
-        }
+            segments.settle(contents, patience);
+        };
         store = new Store(files, stored.runs, manifest, medium.leastSliceBytes(), space, reporter, workers);
         checkpoints = checkpoint.number();
         appendedBatches = checkpoint.batches() + contents.batches().size();
         syncedBatches = appendedBatches;
-        space.check(store.storedBytes());
-        log = new Log(segments, end, space, reporter);
+        log = new Log(segments, readOnly ? contents.end() : Segments.settledEnd(contents), space, reporter);
         if (contents.markedCheckpoint() < checkpoints) {
             log.mark(checkpoints, () -> {});
         }
     }
 
     /**
-     * Locks the folder, making it if need be, and reads it back. Waits if the disk is too full for that.
+     * Locks the folder, making it if need be, and reads it back. See {@link #awaitsRoom} for a disk that is full.
      *
      * @param onFailure called at most once, on a disk thread, if a file cannot be read or written
      * @throws IOException if the folder is in use, of another format version, or cannot be reached
@@ -124,7 +129,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         resources.register(folder::close);
         try {
             FileDisk disk = new FileDisk(resources, folder, new Reporter(loop, onFailure), medium, readOnly);
-            if (!readOnly) {
+            if (readOnly) {
+                disk.settling = null;
+                disk.space.check(disk.store.storedBytes());
+            } else {
                 disk.start();
             }
             return disk;
@@ -237,7 +245,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public boolean hasRoom() {
-        return space.hasRoom();
+        return space.hasRoom() && !awaitsRoom();
+    }
+
+    @Override
+    public boolean awaitsRoom() {
+        return settling != null;
     }
 
     /** Finishes the work in hand and drops the rest, as a crash would. No callback starts afterwards. */
@@ -255,7 +268,19 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private void start() {
+    private void start() throws IOException {
+        try {
+            settleAndStart(space::failIfFull);
+        } catch (Space.NoRoomException e) {
+            // Checkpoints queue behind it, and the log has no thread yet.
+            workers.onStoreThread(() -> settleAndStart(space::retryWhileFull));
+        }
+    }
+
+    private void settleAndStart(Space.Patience patience) throws IOException {
+        Objects.requireNonNull(settling).run(patience);
+        space.check(store.storedBytes());
+        settling = null;
         log.start();
         workers.repeatOnStoreThread(UPKEEP_MILLIS, this::upkeep);
     }

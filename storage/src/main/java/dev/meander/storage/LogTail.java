@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A second copy of the log's last pages, which exists only while a start writes to them. A loss of power may spoil such
@@ -14,7 +15,7 @@ import java.util.Map;
  */
 final class LogTail {
     private final Path file;
-    private final Map<Long, ByteBuffer> byPosition = new HashMap<>();
+    private final Map<Long, ByteBuffer> byPosition = new TreeMap<>();
 
     LogTail(Path dir) throws IOException {
         file = dir.resolve("tail");
@@ -25,10 +26,30 @@ final class LogTail {
         }
     }
 
-    /** The sector as it was read from its segment, or its copy if it is spoilt. */
-    ByteBuffer mend(ByteBuffer sector, long position) {
+    /** The sector as it is in the segments, or its copy if it is spoilt. */
+    @Nullable
+    ByteBuffer mend(LogReader.Input segments, long position) throws IOException {
+        ByteBuffer sector = segments.sector(position);
         ByteBuffer copy = byPosition.get(position);
-        return copy != null && Sector.state(sector, position) == Sector.State.DAMAGED ? copy.duplicate() : sector;
+        return sector != null
+                        && copy != null
+                        && Sector.state(sector, position) == Sector.State.DAMAGED
+                        && !isStale(segments)
+                ? copy.duplicate()
+                : sector;
+    }
+
+    /** A release that does not know this file may have cut the log, and written other groups in place of these. */
+    private boolean isStale(LogReader.Input segments) throws IOException {
+        for (Map.Entry<Long, ByteBuffer> copy : byPosition.entrySet()) {
+            ByteBuffer sector = segments.sector(copy.getKey());
+            if (sector != null
+                    && Sector.state(sector, copy.getKey()) == Sector.State.CURRENT
+                    && !sector.equals(copy.getValue())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void keep(byte[] sectors) throws IOException {

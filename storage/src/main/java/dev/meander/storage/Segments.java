@@ -70,8 +70,12 @@ final class Segments implements AutoCloseable {
     /** For recovery: see {@link LogReader.Input}. */
     @Nullable
     ByteBuffer sector(long position) throws IOException {
-        long number = position / sectors;
-        if (number > last) {
+        return tail.mend(this::stored, position);
+    }
+
+    private @Nullable ByteBuffer stored(long position) throws IOException {
+        long number = Math.floorDiv(position, sectors);
+        if (number < first || number > last) {
             return null;
         }
         if (number != cachedNumber) {
@@ -82,7 +86,7 @@ final class Segments implements AutoCloseable {
             cached = ByteBuffer.wrap(Files.readAllBytes(file));
             cachedNumber = number;
         }
-        return tail.mend(cached.slice((int) (position % sectors) * Sector.BYTES, Sector.BYTES), position);
+        return cached.slice((int) (position % sectors) * Sector.BYTES, Sector.BYTES);
     }
 
     /**
@@ -93,14 +97,14 @@ final class Segments implements AutoCloseable {
      *
      * <p>These are the only writes to pages that may hold synced groups, so those are first copied to the {@link LogTail}.
      */
-    long settle(LogReader.Contents contents, Space space) throws IOException {
+    void settle(LogReader.Contents contents, Space.Patience patience) throws IOException {
         long from = contents.lastGroup() - contents.lastGroup() % SECTORS_PER_PAGE;
         ByteBuffer pages = ByteBuffer.allocate(Math.toIntExact((contents.end() - from) * Sector.BYTES));
         for (long position = from; position < contents.end(); position++) {
             pages.put(requireNonNull(sector(position)));
         }
-        long end = Sector.wholePages(contents.end() * Sector.BYTES) / Sector.BYTES;
-        space.retryWhileFull(() -> {
+        long end = settledEnd(contents);
+        patience.run(() -> {
             // This syncs the segments' names too.
             tail.keep(pages.array());
             extendTo(end);
@@ -123,7 +127,11 @@ final class Segments implements AutoCloseable {
         tail.discard();
         cached = ByteBuffer.allocate(0);
         cachedNumber = -1;
-        return end;
+    }
+
+    /** Where the log ends after {@link #settle}. */
+    static long settledEnd(LogReader.Contents contents) {
+        return Sector.wholePages(contents.end() * Sector.BYTES) / Sector.BYTES;
     }
 
     /** Makes the segments up to the one that holds this position. May be tried again after a failure. */

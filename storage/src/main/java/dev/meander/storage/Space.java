@@ -35,6 +35,13 @@ final class Space {
         void run() throws IOException;
     }
 
+    /** What to do with an attempt that fails for want of space. */
+    interface Patience {
+        void run(Attempt attempt) throws IOException;
+    }
+
+    static final class NoRoomException extends IOException {}
+
     private final Path ballast;
     private final FileStore volume;
     private final long reserveBytes;
@@ -105,6 +112,13 @@ final class Space {
                 return false;
             }
             throw e;
+        }
+    }
+
+    /** Gives up the ballast if need be, but does not wait. The attempt must be safe to repeat. */
+    void failIfFull(Attempt attempt) throws IOException {
+        if (!unlessFull(attempt) && !(Files.deleteIfExists(ballast) && unlessFull(attempt))) {
+            throw new NoRoomException();
         }
     }
 

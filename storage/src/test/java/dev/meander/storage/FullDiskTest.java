@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.meander.geo.Key;
-import dev.meander.testkit.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -130,19 +130,36 @@ class FullDiskTest {
     @Test
     void aFolderOpensOnAFullDiskThatHasTakenItsBallast() throws Exception {
         Path node = volume.resolve("node");
+        byte[] logged = model.batch(100);
         try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
             driver.checkpoint(model.changes(100));
+            driver.append(logged);
         }
         Files.deleteIfExists(node.resolve("ballast"));
         fill();
+        Driver opened;
         try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-            Future<FileDisk> opened = thread.submit(() -> FileDisk.open(node, _ -> {}, _ -> {}));
+            Future<Driver> opening = thread.submit(() -> {
+                new Driver(node, Segments.Medium.STANDARD).close();
+                return new Driver(node, Segments.Medium.STANDARD);
+            });
             try {
-                KnownIssue.shows("TimeoutException", () -> opened.get(2, TimeUnit.SECONDS));
-            } finally {
+                opened = opening.get(20, TimeUnit.SECONDS);
+            } catch (TimeoutException e) {
                 Files.delete(volume.resolve("filler"));
-                opened.get().close();
+                throw e;
             }
+        }
+        byte[] next = model.batch(10);
+        try (Driver driver = opened) {
+            assertThat(driver.recovered.batches()).containsExactly(logged);
+            assertThat(driver.disk.awaitsRoom()).isTrue();
+            driver.disk.append(next, done::incrementAndGet);
+            waitsUntilThereIsRoom(driver);
+            assertThat(driver.disk.awaitsRoom()).isFalse();
+        }
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            assertThat(driver.recovered.batches()).containsExactly(logged, next);
         }
     }
 

@@ -143,7 +143,7 @@ final class StatusReport {
         if (disk.getVerdict() != DiskState.Verdict.CONFIRMED) {
             return disk.getVerdict() == DiskState.Verdict.OUTDATED
                     ? "outdated"
-                    : disk.getAwaitedCount() > 0 ? "waiting" : "starting";
+                    : disk.getAwaitsRoom() ? "full" : disk.getAwaitedCount() > 0 ? "waiting" : "starting";
         }
         boolean draining = server.server().getState() == Server.State.DRAINING;
         if (draining && replicas == 0) {

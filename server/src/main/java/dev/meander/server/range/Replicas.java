@@ -162,6 +162,9 @@ public final class Replicas {
         if (state.getVerdict() == DiskState.Verdict.OUTDATED) {
             return "the disk of " + name + " is an old copy";
         }
+        if (state.getAwaitsRoom()) {
+            return "the disk of " + name + " is too full for it to start; free some space there";
+        }
         if (state.getAmongOldCopies()) {
             return name + " may have been restored from a copy, as several of its peers were; run `meander recover`";
         }
@@ -491,6 +494,11 @@ public final class Replicas {
             return all().stream()
                     .anyMatch(replica ->
                             replica.status != Status.SEALED && replica.raft().isDoubtful());
+        }
+
+        @Override
+        public boolean awaitsRoom() {
+            return disk.awaitsRoom();
         }
 
         @Override

@@ -50,6 +50,9 @@ public final class RollbackDetector {
         /** Whether some replica may have lost the end of its log. */
         boolean isInDoubt();
 
+        /** Whether the disk has yet to make sure of what it has read. It can testify, but must not be confirmed. */
+        boolean awaitsRoom();
+
         long syncedBatches();
 
         void log(DiskHistory history, Runnable synced);
@@ -78,7 +81,7 @@ public final class RollbackDetector {
     private final long boot;
     private final long syncsAtBoot;
     private final long beatAtBoot;
-    private final long patienceEndNanos;
+    private final long patienceNanos;
     /** By how many beats a current sighting may lag after a loss of power, since an idle disk saves it only with a checkpoint. */
     private final long savedLagBeats;
 
@@ -109,6 +112,7 @@ public final class RollbackDetector {
     /** In this start, even if it has been proved outdated since. */
     private boolean wasConfirmed;
 
+    private long patienceEndNanos;
     private boolean patient = true;
     private boolean changed;
     /** As last logged. */
@@ -135,7 +139,8 @@ public final class RollbackDetector {
         this.self = saved.getNode();
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
-        this.patienceEndNanos = nowNanos + settings.nanos(Setting.CONFIRM_MS);
+        this.patienceNanos = settings.nanos(Setting.CONFIRM_MS);
+        this.patienceEndNanos = nowNanos + patienceNanos;
         this.savedLagBeats = 1 + Math.ceilDiv(settings.nanos(Setting.CHECKPOINT_MS), BEAT_TICKS * tickNanos);
         this.history = saved.getHistory();
         this.absences = new Absences(history.getAbsencesList());
@@ -157,7 +162,7 @@ public final class RollbackDetector {
 
     /** Unconfirmed, and not merely for the first moments of a start. */
     public boolean isStuck() {
-        return verdict == Verdict.OUTDATED || (verdict == Verdict.WAITING && !patient);
+        return verdict == Verdict.OUTDATED || (verdict == Verdict.WAITING && (!patient || owner.awaitsRoom()));
     }
 
     /**
@@ -192,9 +197,7 @@ public final class RollbackDetector {
      */
     public boolean vouch(long nowNanos) {
         trusted = true;
-        if (verdict == Verdict.WAITING) {
-            judge(owner.peers(), nowNanos);
-        }
+        judge(nowNanos);
         trusted = confirmed();
         return trusted;
     }
@@ -227,7 +230,7 @@ public final class RollbackDetector {
     }
 
     public DiskState state() {
-        DiskState.Builder state = DiskState.newBuilder().setVerdict(verdict);
+        DiskState.Builder state = DiskState.newBuilder().setVerdict(verdict).setAwaitsRoom(owner.awaitsRoom());
         return (verdict == Verdict.WAITING && !patient
                         ? state.addAllAwaited(unheard)
                                 .setAmongOldCopies(amongOldCopies)
@@ -399,10 +402,8 @@ public final class RollbackDetector {
     public void tick(long nowNanos) {
         sightings.noteAwake(nowNanos);
         sightings.partings.tick();
-        patient &= nowNanos < patienceEndNanos;
-        if (verdict == Verdict.WAITING) {
-            judge(owner.peers(), nowNanos);
-        }
+        patient = (patient && nowNanos < patienceEndNanos) || owner.awaitsRoom();
+        judge(nowNanos);
         if (--ticksToTell <= 0) {
             ticksToTell = BEAT_TICKS;
             hearsay.untold().forEach(node -> owner.batchTo(node, true).setHello(true));
@@ -431,7 +432,16 @@ public final class RollbackDetector {
         }
     }
 
-    private void judge(DiskPeers peers, long nowNanos) {
+    private void judge(long nowNanos) {
+        if (verdict != Verdict.WAITING) {
+            return;
+        }
+        if (owner.awaitsRoom()) {
+            // Its peers get their time to answer from when it first asks them.
+            patienceEndNanos = nowNanos + patienceNanos;
+            return;
+        }
+        DiskPeers peers = owner.peers();
         // A disk without replicas has promised nothing, unless it is a copy from before it had any.
         Set<Long> required = peers.voters().isEmpty() && patient ? peers.watchers() : peers.voters();
         // Other nodes were not told of every beat, so their sightings say nothing of when this disk stopped.

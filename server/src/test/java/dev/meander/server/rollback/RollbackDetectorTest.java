@@ -48,6 +48,7 @@ class RollbackDetectorTest {
         boolean cutOff;
         boolean forked;
         boolean inDoubt;
+        boolean full;
         /** It shares no range with the others. */
         boolean stranger;
 
@@ -87,6 +88,11 @@ class RollbackDetectorTest {
         @Override
         public boolean isInDoubt() {
             return inDoubt;
+        }
+
+        @Override
+        public boolean awaitsRoom() {
+            return full;
         }
 
         @Override
@@ -196,6 +202,23 @@ class RollbackDetectorTest {
         run(1);
         assertThat(servers).allMatch(server -> server.verdict() == CONFIRMED);
         assertThat(first.detector.vouchedFirstHandBy(1)).isFalse();
+    }
+
+    @Test
+    void aServerWithoutRoomToStartTestifiesButIsNotConfirmed() {
+        Server first = cluster(3);
+        first.full = true;
+        long syncs = first.syncs;
+        servers.forEach(Server::restart);
+        run(10);
+        assertThat(servers).extracting(Server::verdict).containsExactly(WAITING, CONFIRMED, CONFIRMED);
+        assertThat(first.detector.isStuck()).isTrue();
+        assertThat(first.detector.vouch(now)).isFalse();
+        assertThat(first.syncs).isEqualTo(syncs);
+
+        first.full = false;
+        run(1);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
     }
 
     @Test
