@@ -319,8 +319,10 @@ class ExpiryScenarioTest {
         ahead.stop(true);
         ahead.computer.jumpWallClock(DAY);
         ahead.start();
+        long end = stage.world.now() + 20 * SECONDS;
         Vouches.giveIfAsked(stage.cluster, ahead);
-        stage.world.runFor(20 * SECONDS);
+        assertThat(stage.world.now()).isLessThan(end);
+        stage.world.runFor(end - stage.world.now());
         stage.lead(bike(0).stored().homeKey(), ahead);
         stage.lead(Key.FIRST, ahead);
     }

@@ -164,10 +164,12 @@ class FaultScenarioTest {
         old.get(2).stop(true);
         stage.world.runFor(5 * SECONDS);
         old.get(0).start();
+        long deadline = stage.world.now() + 20 * SECONDS;
         Vouches.giveIfAsked(stage.cluster, old.get(0));
+        assertThat(stage.world.now()).isLessThan(deadline);
         stage.cluster.await(
                 "an answer",
-                20,
+                (deadline - stage.world.now()) / SECONDS,
                 () -> stage.client
                                 .readNow(Question.search(new Area.Circle(PLACE, 0)))
                                 .hits()

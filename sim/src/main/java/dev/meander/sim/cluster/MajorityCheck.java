@@ -77,13 +77,17 @@ public final class MajorityCheck {
         checkOtherGround(client, spared);
 
         repairs.getFirst().run();
+        long deadline = world.now() + 30 * SECONDS;
         if (restarts) {
             vouchIfItWaits(
                     victims.getFirst(),
                     victims.getLast(),
                     () -> client.readNow(question).error());
         }
-        cluster.await("the range to serve with two replicas", 30, () -> {
+        if (world.now() > deadline) {
+            throw new Violation("liveness", "the operator's word took over 30 s" + cluster.describe());
+        }
+        cluster.await("the range to serve with two replicas", (deadline - world.now()) / SECONDS, () -> {
             // The place may be on a border, with a neighbour that needs the other victim.
             MeanderException error = client.readNow(question).error();
             return error == null
@@ -97,8 +101,8 @@ public final class MajorityCheck {
         if (Vouches.isAskedFor(cluster, back)) {
             world.count("check.waits-for-the-other");
             MeanderException error = search.get();
-            if (error != null && !error.toString().matches("(?s).*\\b" + away + "\\b.*")) {
-                throw new Violation("lost majority", "the error does not name " + away + ": " + error);
+            if (!back.host().confirmed() && !String.valueOf(error).matches("(?s).*\\b" + away + "\\b.*")) {
+                throw new Violation("lost majority", "a search must fail and name " + away + ", but got " + error);
             }
             Vouches.give(cluster, back);
         }
