@@ -2,6 +2,7 @@ package dev.meander.protocol;
 
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.MessageOrBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ public final class Calls {
 
     private final Loop loop;
     private final Network network;
+    private final CausalClock causalClock;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Map<Link, Connection> accepted = new HashMap<>();
@@ -48,6 +50,12 @@ public final class Calls {
     public Calls(Loop loop, Network network) {
         this.loop = loop;
         this.network = network;
+        this.causalClock = new CausalClock(loop);
+    }
+
+    /** A server's: it goes with its requests to other servers, and follows theirs and their replies. */
+    public CausalClock causalClock() {
+        return causalClock;
     }
 
     /**
@@ -63,6 +71,9 @@ public final class Calls {
             public void received(Link link, Message message) {
                 if (!isReadable(link, message)) {
                     return;
+                }
+                if (isCausal(message)) {
+                    followClock(link, message);
                 }
                 if (!message.getFrom().isEmpty()
                         && message.getCluster() == cluster
@@ -127,6 +138,17 @@ public final class Calls {
                 || link.access() != Link.Access.PEER
                 || mayBeAClients(message)
                 || understands.test(message.getVersion());
+    }
+
+    private void followClock(Link link, Message message) {
+        if (requests != null && cluster != 0 && message.getCluster() == cluster && link.access() == Link.Access.PEER) {
+            causalClock.observe(message.getCausalNanos());
+        }
+    }
+
+    /** The requests that tell of what has become of a write, or of a lease. */
+    private static boolean isCausal(MessageOrBuilder request) {
+        return request.hasPeer() || request.hasStep() || request.hasDropStep() || request.hasSnapshot();
     }
 
     /** A server of 0.3.0 passes these on with whatever version their client has put in them. */
@@ -291,6 +313,9 @@ public final class Calls {
             if (closed || (open ? !link.writable() : unsent.size() >= MAX_UNSENT)) {
                 return false;
             }
+            if (requests != null && isCausal(next)) {
+                next.setCausalNanos(causalClock.now());
+            }
             Message message = next.setCluster(cluster)
                     .setVersion(Math.max(next.getVersion(), version.getAsInt()))
                     .setFrom(introduced || cluster == 0 ? "" : ownAddress)
@@ -317,6 +342,7 @@ public final class Calls {
             if (!isReadable(link, message)) {
                 return;
             }
+            followClock(link, message);
             if (requests != null && isServersRequest(message)) {
                 requests.received(link, message);
                 return;

@@ -43,7 +43,14 @@ final class Reception {
         long readBytes = LargeReads.bytesOf(request);
         boolean fits = largeReads.enter(readBytes);
         Caller caller = new Caller(
-                link, request.getCall(), own, services.version().current(), services.clock(), arrival, reply -> {
+                link,
+                request.getCall(),
+                own,
+                services.version().current(),
+                services.clock(),
+                services.calls().causalClock(),
+                arrival,
+                reply -> {
                     largeReads.leave(readBytes);
                     monitor.answered(link, request, reply, arrival.nanos());
                 });

@@ -111,7 +111,7 @@ final class Relay {
             case WRITE -> own.setWrite(request.getWrite());
             case LOCATE -> own.setLocate(request.getLocate());
             case DROP -> own.setDrop(request.getDrop());
-            case STEP -> own.setStep(request.getStep());
+            case STEP -> own.setStep(request.getStep()).setCausalNanos(request.getCausalNanos());
             case PING -> own.setPing(request.getPing());
             case QUERY -> own.setQuery(request.getQuery());
             case FETCH -> own.setFetch(request.getFetch());

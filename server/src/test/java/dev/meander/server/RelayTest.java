@@ -132,7 +132,15 @@ class RelayTest implements Loop, Network {
                 new VersionClock(this),
                 new Counters(),
                 new ClusterVersion(new Versions(1, 2), true, 1));
-        Caller caller = new Caller(client, 9, CLUSTER, 1, services.clock(), new Arrival(0, 0, null, 0), _ -> {});
+        Caller caller = new Caller(
+                client,
+                9,
+                CLUSTER,
+                1,
+                services.clock(),
+                services.calls().causalClock(),
+                new Arrival(0, 0, null, 0),
+                _ -> {});
         new Relay(services, this).pass(request.setRelayTo(FAR).build(), caller);
         while (!tasks.isEmpty()) {
             tasks.remove().run();

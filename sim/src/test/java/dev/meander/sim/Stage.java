@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Name;
@@ -51,6 +52,15 @@ final class Stage {
         rest();
         client = cluster.addClient(options -> options.withPageBytes(200));
         town = new Town(world, new Point(48.85, 2.35), 2000, 0.1);
+    }
+
+    /** Its servers have no newer cluster version than this. */
+    static Stage atVersion(int version, long seed, int servers, Map<String, String> settings) {
+        return new Stage(
+                seed,
+                servers,
+                new Settings(settings),
+                machine -> machine.install(new Versions(1, version), _ -> {}, (_, _) -> {}));
     }
 
     static Name bike(int number) {

@@ -5,39 +5,62 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
+import dev.meander.wire.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole machines are paused with their clocks stopped. The history checks every answer at the end of each run. */
 class SuspendScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+    private static final Point SYDNEY = new Point(-33.87, 151.21);
+    private static final Question AT_PARIS = Question.search(new Area.Circle(PARIS, 1));
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aServerThatWakesUpDoesNotTrustItsLease(long seed) {
-        staleServer(seed, false);
+    @MethodSource("seedsAndVersions")
+    void aServerThatWakesUpDoesNotTrustItsLease(long seed, int version) {
+        staleServer(seed, version, false);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void norForAGatewayThatSleptWithIt(long seed) {
-        staleServer(seed, true);
+    @MethodSource("seedsAndVersions")
+    void norForAGatewayThatSleptWithIt(long seed, int version) {
+        staleServer(seed, version, true);
     }
 
-    private static void staleServer(long seed, boolean beside) {
-        Stage stage = new Stage(seed, 3, Map.of());
+    /** Under cluster version 1 there are no witnesses, and only the client's and the server's clocks check each other. */
+    static Stream<Arguments> seedsAndVersions() {
+        return LongStream.rangeClosed(1, 6)
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, 1), Arguments.of(seed, 2)));
+    }
+
+    private static void staleServer(long seed, int version, boolean beside) {
+        Stage stage = Stage.atVersion(version, seed, 3, Map.of());
         Machine sleeper = stage.cluster.machines.get((int) (seed % 3));
         SimClient reader = stage.cluster.addClient(options -> options, beside ? sleeper : null);
         stage.put(bike(0), stage.town.place());
@@ -64,11 +87,222 @@ class SuspendScenarioTest {
         stage.finish();
     }
 
-    /** The query is sent before the pause and read after it, when the server has learned of only half of a move. */
+    /** As when their one host is paused. The reader may or may not reach another replica when it wakes. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void anAnswerIsCurrentAfterTheClocksOfBothMachinesHaveStopped(long seed, boolean rejoins) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        assertCurrentAfterPause(stage, stage.cluster.addClient(options -> options), rejoins);
+    }
+
+    /** Machines that are cloned from one memory image have one boot id, so the server sees no other machine. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void anAnswerIsCurrentAtAServerThatHasHeardNoOtherMachine(long seed, boolean rejoins) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        Machine sleeper = stage.cluster.machines.getLast();
+        long node = sleeper.host().self().getId();
+        int machine = sleeper.loop().machine();
+        stage.cluster.network.setCensor(message -> message.getPeer().getTo() == node
+                ? message.toBuilder().setMachine(machine).build()
+                : message);
+        sleeper.stop(false);
+        sleeper.start();
+        stage.rest();
+        assertCurrentAfterPause(stage, stage.cluster.addClient(options -> options, sleeper), rejoins);
+    }
+
+    /** The item leaves while the reader and the last server are paused, and that server wakes out of touch. */
+    private static void assertCurrentAfterPause(Stage stage, SimClient reader, boolean rejoins) {
+        Machine sleeper = stage.cluster.machines.getLast();
+        stage.put(bike(0), PARIS);
+        Runnable rejoin = readOnlyAt(stage, reader, sleeper);
+
+        Runnable resume = suspend(sleeper.computer, reader.computer);
+        stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
+        stage.put(bike(0), SYDNEY);
+        resume.run();
+        if (rejoins) {
+            rejoin.run();
+        }
+        assertThat(answersAtParis(stage, reader))
+                .as("answers with an item that has left")
+                .allMatch(result -> result.hits().isEmpty());
+    }
+
+    /** The reader has no reason to doubt any replica, so it takes the sleeper's answer unless a witness objects. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aWitnessObjectsToALeaseThatRanOutInThePause(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        Machine sleeper = stage.cluster.machines.getLast();
+        SimClient reader = stage.cluster.addClient(options -> options);
+        stage.put(bike(0), PARIS);
+        warmUp(stage, reader);
+
+        Runnable resume = suspend(sleeper.computer, reader.computer);
+        stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
+        stage.put(bike(0), SYDNEY);
+        resume.run();
+
+        assertThat(answersAtParis(stage, reader))
+                .isNotEmpty()
+                .allMatch(result -> result.error() == null && result.hits().isEmpty());
+    }
+
+    private static void warmUp(Stage stage, SimClient reader) {
+        for (int i = 0; i < 30; i++) {
+            assertThat(reader.readNow(AT_PARIS).hits()).hasSize(1);
+            stage.world.runFor(100 * MILLIS);
+        }
+    }
+
+    /** The second follower has logged the move, and all but the leader then sleep while the first one's lease runs out. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void norDoesItHelpThatTheWitnessSleptToo(long seed) {
+        // The leader must not step down before the lease has run out.
+        Stage stage = new Stage(seed, 6, Map.of("raft.election-ticks", "25"));
+        stage.world.runFor(30 * SECONDS);
+        Machine leader = stage.leader(Key.FIRST);
+        List<Machine> followers = stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).stream()
+                .filter(machine -> machine != leader)
+                .toList();
+        Machine witness = followers.getFirst();
+        Machine behind = followers.getLast();
+        Name bike = IntStream.range(0, 1000)
+                .mapToObj(Stage::bike)
+                .filter(name -> Collections.disjoint(
+                        followers,
+                        stage.cluster.holders(
+                                stage.cluster.rangeOf(name.stored().homeKey()))))
+                .findFirst()
+                .orElseThrow();
+        stage.put(bike, PARIS);
+        SimClient reader = stage.cluster.addClient(options -> options);
+        stage.cluster.network.separate(List.of(reader.computer), List.of(leader.computer));
+        warmUp(stage, reader);
+
+        Runnable resumeFirst = suspend(behind.computer, reader.computer);
+        stage.cluster.network.separate(List.of(behind.computer), others(stage, behind));
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.onFailure(_ -> {});
+        stage.client.write(List.of(Edit.put(bike, SYDNEY)), outcomes::addAll);
+        stage.world.runFor(200 * MILLIS);
+        Runnable resumeSecond = suspend(witness.computer);
+        stage.cluster.network.separate(List.of(witness.computer), others(stage, witness));
+        stage.world.runFor(3 * SECONDS);
+        boolean saved = outcomes.stream().anyMatch(Outcome::saved);
+        resumeFirst.run();
+        resumeSecond.run();
+
+        assertThat(answersAtParis(stage, reader))
+                .allMatch(result -> !saved || result.hits().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void readsThatLeaveTogetherShareAWitness(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        assertThat(stage.client.readNow(AT_PARIS).hits()).hasSize(1);
+        stage.world.runFor(3 * SECONDS);
+        List<Message> pings = new ArrayList<>();
+        stage.cluster.network.tap((from, _, message) -> {
+            if (from == stage.client.computer && message.hasPing()) {
+                pings.add(message);
+            }
+        });
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            stage.client.read(AT_PARIS, Pace.EAGER, results::add);
+        }
+        stage.cluster.await("the answers", 1, () -> results.size() == 20);
+
+        assertThat(pings).hasSizeBetween(1, 4);
+    }
+
+    /** Returns what lets the reader reach the other servers again. */
+    private static Runnable readOnlyAt(Stage stage, SimClient reader, Machine server) {
+        Runnable rejoin = stage.cluster.network.separate(List.of(reader.computer), others(stage, server));
+        assertThat(reader.readNow(AT_PARIS).hits()).hasSize(1);
+        stage.world.runFor(SECONDS);
+        assertThat(reader.readNow(AT_PARIS).hits()).hasSize(1);
+        return rejoin;
+    }
+
+    private static List<Result> answersAtParis(Stage stage, SimClient reader) {
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            reader.read(AT_PARIS, Pace.EAGER, results::add);
+            stage.world.runFor(3 * MILLIS);
+        }
+        stage.world.runFor(300 * MILLIS);
+        return results;
+    }
+
+    private static Runnable suspend(Computer... computers) {
+        List<Runnable> resumes = Stream.of(computers).map(Computer::suspend).toList();
+        return () -> resumes.forEach(Runnable::run);
+    }
+
+    /** The stream goes on at another server, and the only clock that can time it has stood still with the reader's. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aReplyThatSpansAPauseIsNotTakenForOneInstant(long seed) {
-        Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
+    void aStreamThatSleptWithItsServerStillFindsWhatMoved(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        List<Point> places = sortedPlaces(stage);
+        for (int i = 0; i < places.size(); i++) {
+            stage.put(bike(i), places.get(i));
+        }
+        Machine sleeper = stage.cluster.machines.getLast();
+        SimClient reader = stage.cluster.addClient(options -> options.withPageBytes(50));
+        Runnable rejoin = stage.cluster.network.separate(List.of(reader.computer), others(stage, sleeper));
+        Question town = Question.search(stage.town.whole());
+        assertThat(reader.readNow(town).hits()).hasSize(60);
+        List<Result> results = new ArrayList<>();
+        reader.read(town.as(Kind.STREAM), new Pace(100 * MILLIS, 0), results::add);
+        stage.world.runFor(150 * MILLIS);
+
+        Runnable resume = suspend(reader.computer, sleeper.computer);
+        Runnable reconnect = stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
+        for (int i = 1; i < places.size(); i++) {
+            stage.put(bike(i), places.getFirst());
+        }
+        stage.world.runFor(10 * SECONDS);
+        assertThat(results).isEmpty();
+        rejoin.run();
+        resume.run();
+        stage.cluster.await("the stream's end", 30, () -> !results.isEmpty());
+        reconnect.run();
+
+        assertThat(results.getFirst().hits()).hasSize(60);
+        stage.finish();
+    }
+
+    /** The query is sent before the pause and read after it, when the server has learned of only half of a move. */
+    @ParameterizedTest
+    @MethodSource("seedsAndVersions")
+    void aReplyThatSpansAPauseIsNotTakenForOneInstant(long seed, int version) {
+        readAcrossAPause(seed, version, false);
+    }
+
+    /** The server finds that out by itself, so it holds for a client of 0.3.0 too. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void norIfTheClientSleptToo(long seed) {
+        readAcrossAPause(seed, 2, true);
+    }
+
+    private static void readAcrossAPause(long seed, int version, boolean oldClientSleeps) {
+        Stage stage = Stage.atVersion(version, seed, 3, Map.of("merge.after-ms", "600000"));
+        // As if the servers or the client were of 0.3.0.
+        UnaryOperator<Message> usual = message -> version == 1
+                ? message.toBuilder().clearCausalNanos().build()
+                : oldClientSleeps
+                        ? message.toBuilder().clearLease().clearNewLease().build()
+                        : message;
+        stage.cluster.network.setCensor(usual::apply);
         List<Point> places = sortedPlaces(stage);
         Key to = Stage.key(bike(0), places.getLast());
         stage.split(new Key(places.getLast().cell(), 0));
@@ -89,12 +323,12 @@ class SuspendScenarioTest {
         List<Result> results = new ArrayList<>();
         reader.read(town, Pace.EAGER, results::add);
         stage.world.runFor(MILLIS);
-        Runnable resume = sleeper.computer.suspend();
+        Runnable resume = oldClientSleeps ? suspend(sleeper.computer, reader.computer) : suspend(sleeper.computer);
         long behind = stage.cluster.rangeOf(to).getId();
         long node = sleeper.host().self().getId();
         stage.cluster.network.setCensor(message -> message.getPeer().getTo() != node
-                ? message
-                : message.toBuilder()
+                ? usual.apply(message)
+                : usual.apply(message).toBuilder()
                         .setPeer(message.getPeer().toBuilder()
                                 .clearRaft()
                                 .addAllRaft(message.getPeer().getRaftList().stream()
@@ -129,19 +363,19 @@ class SuspendScenarioTest {
 
     /** An item leaves ground that is yet to be read for ground that has been, while the reader's clock stands still. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aStreamThatSleptStillFindsWhatMoved(long seed) {
-        assertThat(sleepInStream(seed, 3 * SECONDS).hits()).hasSize(60);
+    @MethodSource("seedsAndVersions")
+    void aStreamThatSleptStillFindsWhatMoved(long seed, int version) {
+        assertThat(sleepInStream(seed, version, 3 * SECONDS).hits()).hasSize(60);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void aStreamThatSleptPastTheNotesFails(long seed) {
-        assertThat(sleepInStream(seed, 40 * SECONDS).error()).hasMessageContaining("for longer than");
+    @MethodSource("seedsAndVersions")
+    void aStreamThatSleptPastTheNotesFails(long seed, int version) {
+        assertThat(sleepInStream(seed, version, 40 * SECONDS).error()).hasMessageContaining("for longer than");
     }
 
-    private static Result sleepInStream(long seed, long sleepNanos) {
-        Stage stage = new Stage(seed, 3, Map.of());
+    private static Result sleepInStream(long seed, int version, long sleepNanos) {
+        Stage stage = Stage.atVersion(version, seed, 3, Map.of());
         List<Point> places = sortedPlaces(stage);
         for (int i = 0; i < places.size(); i++) {
             stage.put(bike(i), places.get(i));

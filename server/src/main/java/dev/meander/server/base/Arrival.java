@@ -25,7 +25,13 @@ public record Arrival(long nanos, long sentNanos, @Nullable RemoteClock callerCl
             return new Arrival(nowNanos, 0, null, 0);
         }
         link.remoteClock().observe(request.getNanos(), nowNanos);
-        return new Arrival(nowNanos, request.getNanos(), link.remoteClock(), clockId);
+        Arrival arrival = new Arrival(nowNanos, request.getNanos(), link.remoteClock(), clockId);
+        return request.getNewLease() ? arrival.needingNewLease() : arrival;
+    }
+
+    /** The same, with no earlier reading of the caller's clock, so that only a lease asked for after it covers it. */
+    public Arrival needingNewLease() {
+        return callerClock == null ? this : new Arrival(nanos, sentNanos, new RemoteClock(), clockId);
     }
 
     /**

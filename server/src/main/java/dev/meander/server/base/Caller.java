@@ -1,5 +1,6 @@
 package dev.meander.server.base;
 
+import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -8,7 +9,14 @@ import java.util.function.Consumer;
 
 /** Whoever waits for the reply to one request. {@code onSent} is given that reply. */
 public record Caller(
-        Link link, long call, long cluster, int version, VersionClock clock, Arrival arrival, Consumer<Message> onSent)
+        Link link,
+        long call,
+        long cluster,
+        int version,
+        VersionClock clock,
+        CausalClock causalClock,
+        Arrival arrival,
+        Consumer<Message> onSent)
         implements Consumer<Message.Builder> {
     @SuppressWarnings("ReferenceEquality") // the very same connection
     public boolean is(Link otherLink, long otherCall) {
@@ -20,8 +28,11 @@ public record Caller(
         arrival.stamp(reply);
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));
-        Message message =
-                reply.setCall(call).setCluster(cluster).setClock(clock.now()).build();
+        Message message = reply.setCall(call)
+                .setCluster(cluster)
+                .setClock(clock.now())
+                .setCausalNanos(Math.max(causalClock.now(), reply.getCausalNanos()))
+                .build();
         if (message.getSerializedSize() <= Link.MAX_MESSAGE_BYTES) {
             link.send(message);
             onSent.accept(message);

@@ -68,6 +68,9 @@ public final class LeaseGrantor {
         /** The grants that may still be in force, oldest first. */
         final ArrayDeque<Issued> issued = new ArrayDeque<>();
 
+        /** The indexes of those that have run out, until a quorum has heard of a time after that (rule 7). */
+        final ArrayDeque<Long> lapsing = new ArrayDeque<>();
+
         long applied;
         long askedNanos = Long.MIN_VALUE / 2;
 
@@ -186,6 +189,17 @@ public final class LeaseGrantor {
 
     /** The highest index that no replica can answer without. It is at most what this one has applied. */
     public long complete() {
+        long complete = allowedByGrants();
+        for (Holder holder : holders) {
+            Long oldest = holder.lapsing.peek();
+            if (oldest != null) {
+                complete = Math.min(complete, Math.max(holder.applied, oldest));
+            }
+        }
+        return complete;
+    }
+
+    private long allowedByGrants() {
         long complete = replica.applied();
         for (Holder holder : holders) {
             Issued oldest = holder.issued.peek();
@@ -218,7 +232,7 @@ public final class LeaseGrantor {
 
     /** As {@link #tick}, but between ticks. */
     public boolean expire(long nowNanos) {
-        long before = complete();
+        long before = allowedByGrants();
         for (Holder holder : holders) {
             if (!holder.issued.isEmpty() && !isWanted(holder)) {
                 holder.issued.getLast().revoke();
@@ -226,11 +240,19 @@ public final class LeaseGrantor {
             while (!holder.issued.isEmpty() && holder.issued.element().renewedNanos() + termNanos <= nowNanos) {
                 holder.lapsedNanos = holder.issued.element().renewedNanos();
                 // Its epoch must end with it, or the next echo would renew a lease that is no longer waited for.
-                holder.issued.remove().revoke();
+                Issued lapsed = holder.issued.remove();
+                lapsed.revoke();
+                // Later entries need a quorum anyway.
+                if (holder.replica != replica.self() && Math.max(holder.applied, lapsed.index) < raft.lastIndex()) {
+                    holder.lapsing.add(lapsed.index);
+                    leader.confirm(holder.lapsing::remove);
+                }
             }
         }
-        holders.removeIf(holder -> holder.issued.isEmpty() && !Wire.isMember(replica.descriptor(), holder.replica));
-        return complete() > before;
+        holders.removeIf(holder -> holder.issued.isEmpty()
+                && holder.lapsing.isEmpty()
+                && !Wire.isMember(replica.descriptor(), holder.replica));
+        return allowedByGrants() > before;
     }
 
     /** The list of readers that is due, or null if the descriptor's will do. The caller must propose it at once. */

@@ -32,7 +32,10 @@
  *       among itself and its voters.
  *   <li>A request is answered from a lease only if that is good by this server's clock, and also either was asked for
  *       after the request arrived or is good by the clock of a caller on another machine ({@link
- *       dev.meander.server.base.Arrival}).
+ *       dev.meander.server.base.Arrival}). A lease from before the arrival must also be good by the {@link
+ *       dev.meander.protocol.CausalClock} of half of the voters, this one included, which the caller asks.
+ *   <li>No entry is complete for a grant's having run out until a quorum has heard the leader since. Nor is a joint
+ *       configuration left until it is complete.
  * </ol>
  *
  * <h2>Why a lease that runs from t misses no acknowledged write</h2>
@@ -53,8 +56,9 @@
  * candidate itself has heard a leader that was elected after t, or was created later.
  *
  * <p><b>Clocks.</b> Those who wait allow for {@link dev.meander.protocol.Clocks#DRIFT}, and a clock that stands still
- * only makes them wait longer. A holder whose clock stands still would trust its lease for too long, which rule 6
- * catches unless the caller's machine has just been paused too. Nothing depends on a tick or a timeout: those decide only
- * when an election is tried.
+ * only makes them wait longer. A holder whose clock stands still would trust its lease for too long. But the leader's
+ * causal clock is past the lease's end when it stops waiting, and by rule 7 so are a quorum's before anything is
+ * acknowledged without the holder. Any half of the voters meets that quorum, so rule 6 catches it, whichever clocks have
+ * stopped. Nothing depends on a tick or a timeout: those decide only when an election is tried.
  */
 package dev.meander.server.lease;

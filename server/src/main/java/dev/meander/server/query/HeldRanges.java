@@ -1,10 +1,14 @@
 package dev.meander.server.query;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.CausalClock;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.Replica;
+import dev.meander.wire.LeaseClaim;
+import dev.meander.wire.Message;
+import dev.meander.wire.QueryReply;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +21,8 @@ final class HeldRanges implements AutoCloseable {
     record Wanted(Replica replica, Span keys) {}
 
     private final SharedLock layout;
-    private final Arrival arrival;
+    private final CausalClock clock;
+    private Arrival arrival;
     private final long nowNanos;
     private final int rounds;
     private final List<Replica> held = new ArrayList<>(4);
@@ -26,10 +31,18 @@ final class HeldRanges implements AutoCloseable {
     private final List<Wanted> wanted = new ArrayList<>(0);
     private boolean metOldLease;
 
+    /** The leases from before the arrival, and the first of their ends by the causal clock. */
+    private final LeaseClaim.Builder claim = LeaseClaim.newBuilder().setEndNanos(Long.MAX_VALUE);
+
+    /** By the causal clock: when it began, or when one of its leases ended, if that is earlier. */
+    private long readAtNanos;
+
     /** {@code nowNanos} must be after the arrival. */
-    HeldRanges(SharedLock layout, Arrival arrival, long nowNanos, int rounds) {
+    HeldRanges(SharedLock layout, CausalClock clock, Arrival arrival, long nowNanos, int rounds) {
         this.rounds = rounds;
         this.layout = layout;
+        this.clock = clock;
+        this.readAtNanos = clock.now();
         this.arrival = arrival;
         this.nowNanos = nowNanos;
         layout.lockRead();
@@ -47,7 +60,13 @@ final class HeldRanges implements AutoCloseable {
         if (held.contains(replica)) {
             return state;
         }
-        if (!arrival.isCoveredBy(replica.leaseEndNanos(), replica.leaseNanos())) {
+        long endNanos = replica.leaseEndNanos();
+        long causalEnd = causalEnd(endNanos, replica);
+        if (clock.now() >= causalEnd) {
+            // The peers' clocks show that this server's has stood still.
+            arrival = arrival.needingNewLease();
+        }
+        if (!arrival.isCoveredBy(endNanos, replica.leaseNanos())) {
             metOldLease = true;
             awaited.add(replica);
             return null;
@@ -55,7 +74,30 @@ final class HeldRanges implements AutoCloseable {
 
         state.rowLock().lockRead();
         held.add(replica);
+        readAtNanos = Math.min(readAtNanos, causalEnd);
+        if (endNanos - replica.leaseNanos() <= arrival.nanos()) {
+            claim.setEndNanos(Math.min(claim.getEndNanos(), causalEnd));
+            if (!claim.getGroupsList().contains(replica.descriptor().getMembers())) {
+                claim.addGroups(replica.descriptor().getMembers());
+            }
+        }
         return state;
+    }
+
+    private long causalEnd(long endNanos, Replica replica) {
+        return clock.leastAt(endNanos - replica.leaseNanos()) + replica.leaseNanos();
+    }
+
+    /** Tells the caller what it must have confirmed, and when the rows were read. */
+    void describe(Message.Builder reply) {
+        if (claim.getGroupsCount() > 0) {
+            reply.setLease(claim);
+        }
+        if (reply.hasQueryReply()) {
+            QueryReply.Builder rows = reply.getQueryReplyBuilder();
+            rows.setReadAtNanos(readAtNanos)
+                    .setNotesFromNanos(Math.max(0, clock.mostAt(nowNanos) - 1000 * rows.getWindowMicros()));
+        }
     }
 
     /** How often the read has waited for the disk before. */
@@ -69,6 +111,11 @@ final class HeldRanges implements AutoCloseable {
 
     List<Replica> held() {
         return held;
+    }
+
+    /** What the leases of {@link #awaited} must cover. */
+    Arrival arrival() {
+        return arrival;
     }
 
     /** Those that need a newer lease. */
@@ -93,7 +140,10 @@ final class HeldRanges implements AutoCloseable {
     /** Whether what it holds counts as one instant. {@code laterNanos} must be after the last {@link #hold}. */
     boolean isOneInstant(long laterNanos) {
         for (int i = 0; held.size() > 1 && i < held.size(); i++) {
-            if (!held.get(i).mayAnswer(laterNanos)) {
+            Replica replica = held.get(i);
+            // A departure that another range has applied brings a causal clock from after its arrival was complete.
+            if (!replica.mayAnswer(laterNanos)
+                    || clock.mostAt(laterNanos) >= causalEnd(replica.leaseEndNanos(), replica)) {
                 return false;
             }
         }

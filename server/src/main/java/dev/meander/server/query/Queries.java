@@ -40,6 +40,8 @@ public final class Queries {
     /** Whether a new read link would start a thread. */
     private volatile boolean hasSpareThreads;
 
+    private volatile boolean confirmed;
+
     public Queries(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
@@ -64,6 +66,11 @@ public final class Queries {
         Runnable wake = () -> thread.execute(queue::unpark);
         return new QueryService(services, replicas, queue, log, () -> hasSpareThreads, new QueryService.Help() {
             @Override
+            public boolean isWitness() {
+                return confirmed;
+            }
+
+            @Override
             public void renew(List<Replica> ranges, Arrival arrival) {
                 services.loop().execute(() -> prepare(ranges, arrival, wake));
             }
@@ -80,6 +87,7 @@ public final class Queries {
     }
 
     public void tick() {
+        confirmed = replicas.rollback.confirmed();
         logs.forEach(ReadLog::collect);
         // A load may also be given up.
         endLoads();

@@ -63,8 +63,14 @@ public final class QueryService {
 
     private static final long MAX_ROUND_BYTES = 8 << 20;
 
+    /** The cluster version from which all servers keep a causal clock. */
+    private static final int CAUSAL_CLOCKS = 2;
+
     /** What only the loop can do for a read. */
     interface Help {
+        /** Whether this server has heard its peers since its start, so that its causal clock is no lower than before. */
+        boolean isWitness();
+
         /** Has newer leases asked for, and the queue unparked. */
         void renew(List<Replica> ranges, Arrival arrival);
 
@@ -106,7 +112,9 @@ public final class QueryService {
                 case QUERY -> query(request.getQuery(), reply);
                 case FETCH -> fetch(request.getFetch(), reply);
                 case CANCEL -> queue.cancel(reply.link(), request.getCancel());
-                case PING -> reply.accept(Message.newBuilder().setPing(Ping.getDefaultInstance()));
+                case PING ->
+                    reply.accept(Message.newBuilder()
+                            .setPing(Ping.newBuilder().setWitness(help.isWitness() ? services.node() : 0)));
                 default ->
                     throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
             }
@@ -176,10 +184,14 @@ public final class QueryService {
 
         @Override
         public Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait) {
-            try (HeldRanges ranges = new HeldRanges(services.layout(), arrival, nowNanos, rounds)) {
+            try (HeldRanges ranges =
+                    new HeldRanges(services.layout(), services.calls().causalClock(), arrival, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
+                if (reply != null && !reply.hasFailure() && services.version().current() >= CAUSAL_CLOCKS) {
+                    ranges.describe(reply);
+                }
                 if (!ranges.awaited().isEmpty()) {
-                    help.renew(ranges.awaited(), arrival);
+                    help.renew(ranges.awaited(), ranges.arrival());
                 }
                 awaitsDisk = reply == null && !ranges.wanted().isEmpty();
                 if (awaitsDisk) {

@@ -65,7 +65,8 @@ public final class ScanService {
                     .schedule(
                             PATIENCE_NANOS,
                             () -> once.accept(Wire.failed(Failure.Code.MISROUTED, "the server's disk is behind")));
-            begin(request, arrival, true, once);
+            // One round trip for each range is little to an export, and spares it the witnesses.
+            begin(request, arrival.needingNewLease(), true, once);
         }
     }
 

@@ -266,12 +266,19 @@ public final class Leadership {
                 RangeMerge.nodes(replica.descriptor())
                         .forEach(node -> peers.to(node).addMerges(signal));
             case Step.Propose(Command command) -> reshape(command);
+            case Step.ChangeMembers _ when isJointUnknownToAReader() -> {}
             case Step.ChangeMembers(Members members) -> {
                 replica.quiescence.endEpochs();
                 reshapeIndex = Math.max(reshapeIndex, raft.proposeMembers(members));
                 replica.wake();
             }
         }
+    }
+
+    /** Such a reader names the old voters as witnesses of its lease, so they must have their say until it has run out. */
+    private boolean isJointUnknownToAReader() {
+        return replica.descriptor().getMembers().getOldVotersCount() > 0
+                && grantor.complete() < Math.max(reshapeIndex, raft.termStart());
     }
 
     private void reshape(Command command) {

@@ -3,6 +3,7 @@ package dev.meander.server.base;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.Failure;
@@ -26,7 +27,15 @@ class CallerTest {
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(link, 7, 1, 1, clock, new Arrival(0, 0, null, 0), monitored::add)
+        new Caller(
+                        link,
+                        7,
+                        1,
+                        1,
+                        clock,
+                        new CausalClock(fake(Loop.class, _ -> 0L)),
+                        new Arrival(0, 0, null, 0),
+                        monitored::add)
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 

@@ -2,6 +2,7 @@ package dev.meander.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.RemoteClock;
@@ -19,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class ReadQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
-    private final Caller caller = new Caller(host, 1, 1, 1, clock, new Arrival(0, 0, null, 0), _ -> {});
+    private final Caller caller =
+            new Caller(host, 1, 1, 1, clock, new CausalClock(host), new Arrival(0, 0, null, 0), _ -> {});
     private final ReadQueue queue = new ReadQueue(host, new Counters(), () -> 0, _ -> true);
     private final List<String> events = new ArrayList<>();
 
@@ -146,7 +148,10 @@ class ReadQueueTest {
     @Test
     void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
-        queue.submit(2, read("other", 20), new Caller(host, 2, 1, 1, clock, caller.arrival(), _ -> {}));
+        queue.submit(
+                2,
+                read("other", 20),
+                new Caller(host, 2, 1, 1, clock, caller.causalClock(), caller.arrival(), _ -> {}));
         queue.cancel(host, caller.call());
         host.pass();
         assertThat(events).containsExactly("other");

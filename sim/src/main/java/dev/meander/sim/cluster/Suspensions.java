@@ -7,8 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Pauses whole machines with their clocks stopped. A client and a server on two machines check each other's clock, so
- * the two are never paused close together: no read without a round trip of its own could notice that.
+ * Pauses whole machines with their clocks stopped, and often a client's with a server's. Under cluster version 1 those
+ * two only check each other's clock, so there they are never paused close together.
  */
 final class Suspensions {
     /** Longer than any query, and than a reading of a clock is used before it. */
@@ -25,10 +25,28 @@ final class Suspensions {
 
     /** Returns what ends the pause. Does nothing if the pause is not allowed now. */
     Runnable suspend(Computer computer) {
-        Computer host = computer.host();
+        Runnable first = pause(computer.host());
+        if (!hasWitnesses() || cluster.clients.isEmpty() || cluster.world.chance(0.5)) {
+            return first;
+        }
+        Runnable second = pause(cluster.world.pick(cluster.clients).computer.host());
+        return () -> {
+            first.run();
+            second.run();
+        };
+    }
+
+    private boolean hasWitnesses() {
+        return !cluster.running().isEmpty()
+                && cluster.running().stream()
+                        .allMatch(machine -> machine.host().version().current() > 1);
+    }
+
+    private Runnable pause(Computer host) {
         resumed.values().removeIf(time -> time < cluster.world.now() - APART_NANOS);
         if (resumed.getOrDefault(host, 0L) == Long.MAX_VALUE
-                || resumed.keySet().stream().anyMatch(other -> calls(host, other) || calls(other, host))) {
+                || (!hasWitnesses()
+                        && resumed.keySet().stream().anyMatch(other -> calls(host, other) || calls(other, host)))) {
             return () -> {};
         }
         cluster.world.count(hasServer(host) ? "suspended.server" : "suspended.client");

@@ -13,6 +13,7 @@ import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Fetched;
+import dev.meander.wire.Message;
 import dev.meander.wire.Note;
 import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
@@ -51,6 +52,7 @@ final class Chase extends Fetch {
     private @Nullable ItemName untraced;
 
     private double keptNanos = Double.MAX_VALUE;
+    private long causalElapsedNanos;
 
     Chase(Scope scope, Trace trace, SearchSpec search, Results results, NoteWindow window) {
         super(scope, trace);
@@ -146,7 +148,8 @@ final class Chase extends Fetch {
     }
 
     @Override
-    void replyDone() {
+    void replyDone(Message reply) {
+        causalElapsedNanos = Math.max(causalElapsedNanos, window.causalElapsed(reply));
         if (!caught.isEmpty() && !hasEnded()) {
             List<Chunk> chunks = caught;
             caught = new ArrayList<>();
@@ -164,7 +167,7 @@ final class Chase extends Fetch {
             if (scope.hasEnded()) {
                 return;
             }
-            if (elapsedNanos < keptNanos) {
+            if (Math.max(elapsedNanos, causalElapsedNanos) < keptNanos) {
                 onEnd.run();
             } else {
                 scope.fail(Errors.onLoop(

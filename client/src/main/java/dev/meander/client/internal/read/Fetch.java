@@ -69,7 +69,7 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
     }
 
     /** Called once a reply's results have all been offered. */
-    void replyDone() {}
+    void replyDone(Message reply) {}
 
     /**
      * The item, if the result has it in the version wanted or a newer one.
@@ -182,7 +182,7 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
         if (refused) {
             refusedBy(ask.peer, hints);
         }
-        replyDone();
+        replyDone(message);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Peers;
 import dev.meander.client.internal.routing.Replicas.Routed;
+import dev.meander.client.internal.routing.Witnesses;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -38,6 +39,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
         boolean overdue;
 
         private final boolean small;
+        private final Witnesses.Round witnesses = cluster.witnesses.round();
         private long call;
         private long reviewNanos;
 
@@ -62,6 +64,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
 
     private boolean admitted;
     private boolean hedged;
+    /** A lease has found no witness, so servers must ask for new ones. */
+    private boolean unwitnessed;
+
     private String lastRefusal = "";
     private @Nullable Route lastRoute;
 
@@ -155,6 +160,13 @@ abstract class GroundRead<W extends Routed> extends Operation {
         cluster.keepAlive.reading(route, peer, ask.sentNanos);
         ask.reviewNanos = ask.sentNanos + allowedSilenceNanos(ask);
         asks.add(ask);
+        if (!request.hasScan()) {
+            boolean witnessed = !unwitnessed;
+            for (int i = 0; witnessed && i < work.size(); i++) {
+                witnessed = ask.witnesses.prepare(work.get(i).route(), peer);
+            }
+            request.setNewLease(!witnessed);
+        }
         // A server that is talking has not lost the request, and asking again would only add to its queue.
         cluster.peers.read(peer, request, options.timeout().toNanos(), small, reply -> replied(ask, reply));
         ask.call = request.getCall();
@@ -262,6 +274,15 @@ abstract class GroundRead<W extends Routed> extends Operation {
         if (ask.small && Peers.isSmallAnswer(reply)) {
             cluster.hedgeDelay.observe(cluster.loop.nanos() - ask.sentNanos > cluster.hedgeDelay.nanos());
         }
+        if (hasEnded() || !asks.contains(ask)) {
+            judged(ask, reply, false);
+        } else {
+            // Meanwhile the ask keeps its work claimed.
+            ask.witnesses.confirm(ask.peer, reply, current -> judged(ask, reply, current));
+        }
+    }
+
+    private void judged(Ask ask, Message reply, boolean current) {
         if (hasEnded() || !asks.remove(ask)) {
             if (hedged && !Peers.isLost(reply)) {
                 cluster.hedges.wasted(reply.getSerializedSize());
@@ -270,6 +291,8 @@ abstract class GroundRead<W extends Routed> extends Operation {
         }
         if (reply.hasFailure()) {
             failed(ask, reply);
+        } else if (!current) {
+            unwitnessed = true;
         } else {
             overloaded = false;
             if (cluster.throttle.isActive()) {

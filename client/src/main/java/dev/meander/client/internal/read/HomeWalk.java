@@ -11,6 +11,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
 import java.util.ArrayDeque;
@@ -161,7 +162,7 @@ final class HomeWalk {
         }
 
         @Override
-        void replyDone() {
+        void replyDone(Message reply) {
             if (!items.isEmpty()) {
                 List<Item> page = items;
                 items = new ArrayList<>();

@@ -9,6 +9,7 @@ import dev.meander.client.internal.routing.Stopwatch;
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.Message;
+import dev.meander.wire.QueryReply;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,14 @@ final class NoteWindow {
 
     /** By how much a server's clock is expected to show more time than this process's. */
     private long doubtNanos;
+
+    /** By the servers' causal clock: all replies in use were read after the first, and have all notes from the second on. */
+    private long readAtNanos = Long.MAX_VALUE;
+
+    private long notesFromNanos;
+
+    /** When the last of those replies was taken, by this process's clock. */
+    private long mergedNanos;
 
     private boolean used;
     private int misses;
@@ -124,6 +133,11 @@ final class NoteWindow {
         return stopwatch == null ? UNWITNESSED : stopwatch.elapsed(peer, reply, sentNanos);
     }
 
+    /** The time from the first reading to this reply, by the causal clock; 0 if the servers keep none. */
+    long causalElapsed(Message reply) {
+        return Math.max(0, reply.getCausalNanos() - readAtNanos);
+    }
+
     /** As {@link #elapsed}, by asking another server. */
     void vouchFor(Peer peer, Message reply, LongConsumer onElapsed) {
         stopwatch().vouchFor(peer, reply, onElapsed);
@@ -138,6 +152,14 @@ final class NoteWindow {
         long now = loop.nanos();
         long windowNanos = reply.getQueryReply().getWindowMicros() * 1000;
         boolean reaches = reachesByOwnClock(reply) && windowNanos >= elapsedNanos;
+        QueryReply rows = reply.getQueryReply();
+        if (used && rows.getReadAtNanos() != 0) {
+            // Whichever clocks have stopped, a departure is later by this one than a reading that missed its arrival.
+            // A reply that was asked for after the last had come was read after it, whatever its clock says.
+            reaches &= rows.getNotesFromNanos() <= readAtNanos
+                    && (sentNanos > mergedNanos || rows.getReadAtNanos() >= notesFromNanos);
+            doubtNanos = Math.max(doubtNanos, causalElapsed(reply) - (now - beganNanos));
+        }
         if (used && elapsedNanos != UNWITNESSED) {
             doubtNanos = Math.max(doubtNanos, elapsedNanos - (now - beganNanos));
         }
@@ -147,6 +169,11 @@ final class NoteWindow {
             long shortNanos = (long) ((now - beganNanos) * DRIFT) - windowNanos;
             slackNanos = Math.max(slackNanos, Math.min(2 * (now - sentNanos), slackNanos + 2 * shortNanos));
             return Verdict.TOO_SHORT;
+        }
+        if (rows.getReadAtNanos() != 0) {
+            readAtNanos = Math.min(readAtNanos, rows.getReadAtNanos());
+            notesFromNanos = reaches ? Math.max(notesFromNanos, rows.getNotesFromNanos()) : 0;
+            mergedNanos = now;
         }
         used = true;
         Verdict verdict = reaches ? Verdict.MERGE : windowNanos > 0 ? Verdict.FIRST : Verdict.ONLY_IF_WHOLE;
@@ -163,6 +190,8 @@ final class NoteWindow {
     /** The first reply was not used after all. */
     void startOver() {
         used = false;
+        readAtNanos = Long.MAX_VALUE;
+        notesFromNanos = 0;
         misses++;
     }
 

@@ -24,6 +24,7 @@ public final class Cluster {
     public final Alarms alarms;
     public final Peers peers;
     public final KeepAlive keepAlive;
+    public final Witnesses witnesses;
     public final Replicas replicas;
     public final MapFeed feed;
     public final Outages outages;
@@ -41,6 +42,7 @@ public final class Cluster {
         throttle = new Throttle(loop);
         peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay, stamps);
         keepAlive = new KeepAlive(loop, peers);
+        witnesses = new Witnesses(loop, peers, alarms);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, map, peers, seeds, id);
     }

@@ -1,0 +1,185 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Loop;
+import dev.meander.wire.LeaseClaim;
+import dev.meander.wire.Members;
+import dev.meander.wire.Message;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a reply's lease confirmed by a second replica, since this process's clock and the server's may both have stood
+ * still. No write is acknowledged without a lease's holder until a majority's causal clocks are past the lease's end. So
+ * the lease is good if half of the voters show an earlier one after the read was sent.
+ *
+ * <p>The second replica is pinged beside the read, once for all the reads that leave together.
+ */
+public final class Witnesses {
+    /** The cluster version from which replies carry a {@link LeaseClaim}. */
+    private static final int SINCE = 2;
+
+    /** In place of a clock's reading. */
+    private static final long AWAITED = Long.MAX_VALUE - 1;
+
+    private static final long NO_TESTIMONY = Long.MAX_VALUE;
+
+    private final Loop loop;
+    private final Peers peers;
+    private final Alarms alarms;
+    private boolean needed;
+    private @Nullable Round gathering;
+
+    Witnesses(Loop loop, Peers peers, Alarms alarms) {
+        this.loop = loop;
+        this.peers = peers;
+        this.alarms = alarms;
+    }
+
+    /** That of the reads which are sent in this pass of the loop. */
+    public Round round() {
+        if (gathering == null) {
+            gathering = new Round();
+            loop.execute(gathering::depart);
+        }
+        return gathering;
+    }
+
+    /** Pings that are all sent after the same reads. */
+    public final class Round {
+        private final Map<Peer, Long> clocks = new LinkedHashMap<>(4);
+        private final List<Hearing> hearings = new ArrayList<>(0);
+        private boolean departed;
+
+        /** Calls a witness for a read of this route at that server. False if one is needed, and none is to be had. */
+        public boolean prepare(Route route, Peer server) {
+            List<Long> voters = route.range().getMembers().getVotersList();
+            return !needed || voters.size() <= 2 || call(voters, server, 1, false);
+        }
+
+        /** Says, now or later, whether the reply is sure to be current. */
+        public void confirm(Peer server, Message reply, Consumer<Boolean> onVerdict) {
+            needed |= reply.getVersion() >= SINCE;
+            if (!reply.hasLease()) {
+                onVerdict.accept(true);
+            } else if (reply.getCausalNanos() >= reply.getLease().getEndNanos()) {
+                onVerdict.accept(false);
+            } else {
+                new Hearing(server, reply.getLease(), onVerdict).resume();
+            }
+        }
+
+        private void depart() {
+            gathering = null;
+            departed = true;
+            List.copyOf(clocks.keySet()).forEach(this::ping);
+        }
+
+        private void ping(Peer witness) {
+            peers.ping(witness, reply -> {
+                boolean testifies = reply.getPing().getWitness() == witness.server.getId();
+                clocks.put(witness, testifies ? reply.getCausalNanos() : NO_TESTIMONY);
+                List<Hearing> waiting = List.copyOf(hearings);
+                hearings.clear();
+                waiting.forEach(Hearing::resume);
+            });
+        }
+
+        /** Pings voters until so many testimonies are awaited, or {@code all} that can give one. False if too few can. */
+        private boolean call(List<Long> voters, Peer server, int wanted, boolean all) {
+            long now = loop.nanos();
+            List<Peer> free = new ArrayList<>(2);
+            int awaited = 0;
+            for (long voter : voters) {
+                Peer peer = peers.ofReplica(voter);
+                if (peer == null || peer.server.getId() == server.server.getId()) {
+                    continue;
+                }
+                Long clock = clocks.get(peer);
+                if (peer.isStalled(now)) {
+                    peers.listen(peer, now);
+                    peers.probe(peer);
+                }
+                if (clock == null && !peer.isStalled(now)) {
+                    free.add(peer);
+                } else if (clock != null && clock == AWAITED && !peer.isStalled(now)) {
+                    awaited++;
+                }
+            }
+            for (; !free.isEmpty() && (all || awaited < wanted); awaited++) {
+                Peer quickest = Collections.min(free, Comparator.comparingLong(peer -> peer.expectedNanos(now)));
+                free.remove(quickest);
+                clocks.put(quickest, AWAITED);
+                if (departed) {
+                    ping(quickest);
+                }
+            }
+            return awaited >= wanted;
+        }
+
+        /** One reply's wait for testimony. */
+        private final class Hearing {
+            private final Peer server;
+            private final LeaseClaim claim;
+            private final Consumer<Boolean> onVerdict;
+            private Alarms.@Nullable Alarm alarm;
+
+            /** The first witnesses are slow, so all are asked. */
+            private boolean impatient;
+
+            Hearing(Peer server, LeaseClaim claim, Consumer<Boolean> onVerdict) {
+                this.server = server;
+                this.claim = claim;
+                this.onVerdict = onVerdict;
+            }
+
+            void resume() {
+                boolean confirmed = true;
+                boolean possible = true;
+                for (Members group : claim.getGroupsList()) {
+                    for (List<Long> voters : List.of(group.getVotersList(), group.getOldVotersList())) {
+                        int lacking = (voters.size() + 1) / 2 - agreeing(voters);
+                        confirmed &= lacking <= 0;
+                        possible &= lacking <= 0 || call(voters, server, lacking, impatient);
+                    }
+                }
+                if (confirmed || !possible) {
+                    if (alarm != null) {
+                        alarm.cancel();
+                    }
+                    onVerdict.accept(confirmed);
+                    return;
+                }
+                hearings.add(this);
+                if (alarm == null) {
+                    long waitNanos = impatient ? FailureDetector.STALLED_NANOS / 2 : peers.slowNanos();
+                    alarm = alarms.set(loop.nanos() + waitNanos, this::waited);
+                }
+            }
+
+            private void waited() {
+                alarm = null;
+                impatient = true;
+                hearings.remove(this);
+                resume();
+            }
+
+            private int agreeing(List<Long> voters) {
+                int count = 0;
+                for (long voter : voters) {
+                    boolean agrees = Ids.nodeOf(voter) == server.server.getId()
+                            || clocks.getOrDefault(peers.ofReplica(voter), NO_TESTIMONY) < claim.getEndNanos();
+                    count += agrees ? 1 : 0;
+                }
+                return count;
+            }
+        }
+    }
+}
