@@ -101,6 +101,11 @@ public final class NettyRuntime implements Loop, Network, AutoCloseable {
     }
 
     @Override
+    public Uptime uptime() {
+        return ThisMachine.uptime();
+    }
+
+    @Override
     public int machineCores() {
         return ThisMachine.CORES;
     }

@@ -1,10 +1,13 @@
 package dev.meander.net;
 
+import dev.meander.protocol.Loop.Uptime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 
 /** The machine that this process runs on. */
 final class ThisMachine {
@@ -17,6 +20,25 @@ final class ThisMachine {
     static final int CORES = cores();
 
     private ThisMachine() {}
+
+    static Uptime uptime() {
+        try {
+            if (!LINUX) {
+                return new Uptime(0, 0);
+            }
+            // A container's uptime may be shifted against its kernel's.
+            Path shifts = Path.of("/proc/self/timens_offsets");
+            String boot = name() + (Files.exists(shifts) ? Files.readString(shifts) : "");
+            String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+            return new Uptime(
+                    UUID.nameUUIDFromBytes(boot.getBytes(StandardCharsets.UTF_8))
+                            .getLeastSignificantBits(),
+                    (long) (Double.parseDouble(seconds) * 1000));
+        } catch (IOException e) {
+            // It may be out of file descriptors just now. The wall clocks then have to do, as after a boot.
+            return new Uptime(0, 0);
+        }
+    }
 
     private static int cores() {
         try {

@@ -21,6 +21,14 @@ public interface Loop extends Executor {
         return 1;
     }
 
+    /** For how long the machine has been up, asleep or not, and a number for this boot of it; 0 if it cannot tell. */
+    record Uptime(long boot, long millis) {}
+
+    /** Unlike {@link #nanos}, it goes on over a restart of the process. */
+    default Uptime uptime() {
+        return new Uptime(0, 0);
+    }
+
     /** Of the whole machine, also where this process may use only some. */
     default int machineCores() {
         return 1;

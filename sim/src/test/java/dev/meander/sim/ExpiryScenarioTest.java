@@ -16,6 +16,7 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Details.Patch;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
@@ -138,9 +139,46 @@ class ExpiryScenarioTest {
         assertThat(items(stage)).isEmpty();
     }
 
-    /** No server can tell this from a cluster that was down for a day. */
+    /** Of the servers, so many lose power, so many restart as processes, and the others run on. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, 3, 1", "3, 0, 3, -1", "3, 0, 2, 1", "3, 2, 0, 1", "3, 2, 1, 1", "5, 2, 3, -1", "5, 4, 0, 1"})
+    void aLeapDuringARestartMakesItNeitherEarlyNorLate(int servers, int booted, int restarted, int direction) {
+        Stage stage = new Stage(1, servers, Map.of());
+        long began = stage.world.now();
+        write(stage, 0, null, 60);
+        stage.world.runFor(2 * SECONDS);
+        List<Machine> down = stage.cluster.machines.subList(0, booted + restarted);
+        down.forEach(machine -> machine.stop(down.indexOf(machine) < booted));
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(direction * DAY));
+        stage.world.runFor(10 * SECONDS);
+        down.forEach(Machine::start);
+        stage.rest();
+
+        assertGoes(stage, 0, began + 60 * SECONDS);
+    }
+
+    /** The survivor restarts too, so that only its disk knows of the leap. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void aRecoveryKeepsTheLeadOfClocksThatOnceLeapt(int direction) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(direction * DAY));
+        stage.world.runFor(10 * SECONDS);
+        long began = stage.world.now();
+        write(stage, 0, null, 120);
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.getLast().start();
+        stage.cluster.startServers(2);
+        stage.cluster.machines.subList(3, 5).forEach(machine -> machine.computer.jumpWallClock(direction * DAY));
+        new Operator(stage.cluster).recover();
+
+        assertGoes(stage, 0, began + 120 * SECONDS);
+    }
+
+    /** No server can tell this from a cluster that was without power for a day. */
     @Test
-    void clocksThatLeapWhileTheClusterIsDownDeleteNothingEarly() {
+    void clocksThatLeapWhileAllMachinesAreOffDeleteNothingEarly() {
         Stage stage = new Stage(1, 3, Map.of());
         write(stage, 0, null, 600);
         restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY)));
@@ -151,21 +189,34 @@ class ExpiryScenarioTest {
                 () -> assertThat(left).as("an item that is not due").hasSize(1));
     }
 
-    /** No server can tell a correction that stays from a dip that ended while the cluster was down. */
+    @ParameterizedTest
+    @CsvSource({"86400, true", "86400, false", "150, false"})
+    void timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack(long setbackSeconds, boolean powerLoss) {
+        assertThat(itemsAfterASetbackAndAnOutage(setbackSeconds, powerLoss)).isEmpty();
+    }
+
+    /** No server can tell a correction that stays from a dip that ended during a shorter outage. */
     @Test
-    void timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack() {
-        Stage stage = new Stage(1, 3, Map.of());
-        write(stage, 0, null, 1);
-        stage.world.runFor(10 * SECONDS);
-        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY));
-        stage.world.runFor(10 * SECONDS);
-        write(stage, 1, null, 100);
-        restartAll(stage, () -> stage.world.runFor(200 * SECONDS));
-        stage.world.runFor(10 * SECONDS);
-        List<Item> left = items(stage);
+    void timePassesWhileAllMachinesAreOffForLongerThanTheirClocksWereSetBack() {
+        List<Item> left = itemsAfterASetbackAndAnOutage(150, true);
         KnownIssue.shows(
                 "items that are due",
                 () -> assertThat(left).as("items that are due").isEmpty());
+    }
+
+    private static List<Item> itemsAfterASetbackAndAnOutage(long setbackSeconds, boolean powerLoss) {
+        Stage stage = new Stage(1, 3, Map.of());
+        write(stage, 0, null, 1);
+        stage.world.runFor(10 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-setbackSeconds * SECONDS));
+        stage.world.runFor(10 * SECONDS);
+        write(stage, 1, null, 100);
+        stage.cluster.machines.forEach(machine -> machine.stop(powerLoss));
+        stage.world.runFor(200 * SECONDS);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+        stage.world.runFor(10 * SECONDS);
+        return items(stage);
     }
 
     @Test
@@ -268,17 +319,13 @@ class ExpiryScenarioTest {
     }
 
     /**
-     * As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. Where reports
-     * lack the kept time, as those of 0.3.0 do, the time leaps with them.
+     * As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. Under cluster
+     * version 1 the time leaps with them.
      */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDeadlineCountsFromAfterAPauseThatStoppedTheClocks(boolean timeLeaps) {
-        Stage stage = new Stage(1, 3, Map.of());
-        if (timeLeaps) {
-            censorReports(stage, Report.Builder::clearKeptTime);
-            restartAll(stage, () -> {});
-        }
+        Stage stage = Stage.atVersion(timeLeaps ? 1 : 2, 1, 3, Map.of());
         write(stage, 0, null, 600);
         List<Runnable> resumes = stage.cluster.machines.stream()
                 .map(machine -> machine.computer.suspend())

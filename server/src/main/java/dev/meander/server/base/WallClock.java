@@ -1,6 +1,7 @@
 package dev.meander.server.base;
 
 import dev.meander.protocol.Loop;
+import dev.meander.wire.ClockLead;
 import dev.meander.wire.Message;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ public final class WallClock {
         }
     }
 
+    public final SavedTime saved;
+
     private final Loop loop;
     private volatile @Nullable Bounds bounds;
 
@@ -57,6 +60,7 @@ public final class WallClock {
 
     public WallClock(Loop loop) {
         this.loop = loop;
+        this.saved = new SavedTime(loop);
         this.offsetMillis = offsetMillis();
     }
 
@@ -76,6 +80,14 @@ public final class WallClock {
         }
         if (isCurrent()) {
             wantedNanos = OptionalLong.empty();
+        }
+    }
+
+    /** After {@link #learn}: has the lead that came with the bounds saved, and the time, if that is news. */
+    public void remember(ClockLead lead) {
+        Bounds known = bounds;
+        if (known != null && isCurrent()) {
+            saved.update(lead, known.at(loop.nanos()));
         }
     }
 

@@ -6,7 +6,9 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.WallClock.Bounds;
+import dev.meander.wire.ClockLead;
 import dev.meander.wire.Report;
+import dev.meander.wire.ReportReply;
 import dev.meander.wire.Server;
 import dev.meander.wire.TimeBounds;
 import java.util.HashMap;
@@ -37,6 +39,14 @@ final class ClockSurvey {
     /** Likewise, of the servers that knew the time. */
     private final Map<Long, Bounds> kept = new HashMap<>();
 
+    /** Likewise, by what they have saved, of those whose machines have not booted since. */
+    private final Map<Long, Bounds> carried = new HashMap<>();
+
+    /** What each has saved: the time, as of the moment at which it did, and the lead. */
+    private final Map<Long, Bounds> savedTimes = new HashMap<>();
+
+    private final Map<Long, ClockLead> savedLeads = new HashMap<>();
+
     /** Servers that are silent and have no replica. Nothing waits for them, so they may never be heard of again. */
     private Set<Long> retired = Set.of();
 
@@ -57,20 +67,33 @@ final class ClockSurvey {
         if (report.hasKeptTime()) {
             kept.put(node, bounds(report.getKeptTime()));
         }
+        savedLeads.put(node, report.getRemembered().getLead());
+        if (report.hasRememberedMsAgo()) {
+            long then = report.getRemembered().getTimeMs();
+            long ago = report.getRememberedMsAgo();
+            long nanos = report.getTime().getLeaderNanos();
+            // An uptime runs at the rate of its machine's wall clock, so most of them are as good as most of those.
+            carried.put(node, new Bounds(then + ago, then + ago, nanos));
+            savedTimes.put(node, new Bounds(then, then, nanos - ago * Timing.MILLI));
+        }
     }
 
-    /** As of now. Its bounds are 0 while too few servers have been heard. */
-    TimeBounds answer() {
+    /** Begins a reply with the time as of now. Its bounds are 0 while too few servers have been heard. */
+    ReportReply.Builder answer() {
         long now = host.loop().nanos();
         if (agreed == null || now - agreed.nanos() > REUSE_NANOS) {
             agreed = agree(now);
         }
-        TimeBounds.Builder answer = TimeBounds.newBuilder().setLeaderNanos(now);
+        ReportReply.Builder reply = ReportReply.newBuilder();
+        TimeBounds.Builder answer = reply.getTimeBuilder().setLeaderNanos(now);
         if (agreed != null) {
             answer.setEarliestMs(agreed.at(now).earliest())
                     .setLatestMs(agreed.at(now).latest());
+            if (host.version().current() >= Leaps.SINCE) {
+                reply.setLead(host.clockLead());
+            }
         }
-        return answer.build();
+        return reply;
     }
 
     private @Nullable Bounds agree(long nowNanos) {
@@ -93,7 +116,15 @@ final class ClockSurvey {
         List<Long> servers =
                 listed.stream().filter(node -> !retired.contains(node)).toList();
         Bounds wall = most(readings, servers, nowNanos);
-        return wall == null ? null : leaps.without(wall, most(kept, servers, nowNanos));
+        if (wall == null) {
+            return null;
+        }
+        Bounds byMost = most(kept, servers, nowNanos);
+        return leaps.without(
+                wall,
+                byMost == null ? most(carried, servers, nowNanos) : byMost,
+                byMost == null ? heard(savedTimes, servers, nowNanos) : List.of(),
+                savedLeads.values());
     }
 
     /** None while the map has a gap, since the range there may be on any of them. */
@@ -110,12 +141,16 @@ final class ClockSurvey {
         return covered.equals(Key.END) ? unused : Set.of();
     }
 
-    private static @Nullable Bounds most(Map<Long, Bounds> byNode, List<Long> servers, long nowNanos) {
-        List<Bounds> heard = servers.stream()
+    private static List<Bounds> heard(Map<Long, Bounds> byNode, List<Long> servers, long nowNanos) {
+        return servers.stream()
                 .map(byNode::get)
                 .filter(Objects::nonNull)
                 .map(reading -> reading.at(nowNanos))
                 .toList();
+    }
+
+    private static @Nullable Bounds most(Map<Long, Bounds> byNode, List<Long> servers, long nowNanos) {
+        List<Bounds> heard = heard(byNode, servers, nowNanos);
         int wrong = (servers.size() - 1) / 2;
         if (heard.size() <= wrong) {
             return null;

@@ -132,9 +132,8 @@ final class Controller {
         if (timed) {
             clocks.heard(report);
         }
-        ReportReply.Builder reply = ReportReply.newBuilder()
+        ReportReply.Builder reply = clocks.answer()
                 .setEpoch(epoch)
-                .setTime(clocks.answer())
                 .setImporting(planning.importing())
                 .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())

@@ -3,19 +3,23 @@ package dev.meander.server.cluster;
 import dev.meander.server.base.WallClock.Bounds;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps leaps of the wall clocks out of the time by which items expire. That time is the wall clocks' less their
  * <em>lead</em>, which the control range logs. A leap either way that most servers' monotonic clocks contradict goes into
- * the lead.
+ * the lead, also if those servers have restarted in between.
  *
- * <p>When most servers have started anew, their wall clocks may have been set right meanwhile. So the time is then taken
- * to be no later than these say, and no earlier than when it was last logged.
+ * <p>When most machines have booted anew, their wall clocks may have been set meanwhile. So the time is then taken to be
+ * no later than these say, nor than the clocks of the other machines allow, and no earlier than when it was last logged.
  */
 final class Leaps {
     /** The cluster version that has {@link ClockLead}. */
-    private static final int SINCE = 2;
+    static final int SINCE = 2;
 
     /** A smaller leap makes no expiry early, since that waits out twice as much. */
     private static final long LEAST_MILLIS = 1000;
@@ -38,45 +42,85 @@ final class Leaps {
     /**
      * The time, or null until a leap is logged.
      *
-     * @param kept the time as most servers have kept it, unless too many have started anew
+     * @param kept the time as most servers have kept it, unless too many machines have booted anew
+     * @param survivors the time by each machine that has not
+     * @param saved the leads that the servers have saved
      */
     @Nullable
-    Bounds without(Bounds wall, @Nullable Bounds kept) {
+    Bounds without(Bounds wall, @Nullable Bounds kept, List<Bounds> survivors, Collection<ClockLead> saved) {
         ClockLead logged = host.clockLead();
-        long lead = logged.getLeadMs();
-        Bounds time = new Bounds(wall.earliest() - lead, wall.latest() - lead, wall.nanos());
+        Bounds time = less(wall, logged.getLeadMs());
         if (host.version().current() < SINCE) {
             return time;
         }
-        Bounds expected = kept != null ? kept : settled ? time : afterStart(wall, logged);
-        if (time.earliest() > expected.latest() + LEAST_MILLIS || time.latest() < expected.earliest() - LEAST_MILLIS) {
-            log(wall.earliest() - expected.earliest(), expected.earliest());
+        if (logged.getTimeMs() == 0 && saved.stream().anyMatch(lead -> lead.getTimeMs() != 0)) {
+            // A recovery has founded the control range again.
+            log(Collections.max(saved, Comparator.comparingLong(ClockLead::getTimeMs)), false);
+            return null;
+        }
+        Bounds expected = kept != null ? kept : afterBoot(time, settled ? time : byWallClocks(wall, logged), survivors);
+        if (!agree(time, expected)) {
+            log(leap(logged, wall.earliest() - expected.earliest(), expected.earliest()), true);
             return null;
         }
         settled = true;
         if (wall.nanos() - loggedNanos > RELOG_NANOS) {
-            log(lead, time.earliest());
+            log(logged.toBuilder().setTimeMs(time.earliest()).build(), true);
         }
         return time;
     }
 
-    private static Bounds afterStart(Bounds wall, ClockLead logged) {
-        long lead = Math.max(0, logged.getLeadMs());
+    /** The survivors are a minority, so they can bear the wall clocks out or hold the time back, but not advance it. */
+    private static Bounds afterBoot(Bounds time, Bounds guess, List<Bounds> survivors) {
+        if (survivors.stream().anyMatch(survivor -> agree(time, survivor))) {
+            return time;
+        }
+        // The others may have stood still.
+        return survivors.stream()
+                .max(Comparator.comparingLong(Bounds::latest))
+                .filter(survivor -> survivor.latest() < guess.earliest())
+                .orElse(guess);
+    }
+
+    /** A lead below zero is dropped if the clocks have gone on far enough to hide the undoing of a leap back. */
+    private static Bounds byWallClocks(Bounds wall, ClockLead logged) {
+        long goneOn = wall.latest() - logged.getLeadMs() - logged.getTimeMs();
+        boolean holds = logged.getLeadMs() >= 0 || goneOn + LEAST_MILLIS < logged.getLeastSetbackMs();
+        Bounds time = less(wall, holds ? logged.getLeadMs() : 0);
         return new Bounds(
-                Math.max(logged.getTimeMs(), wall.earliest() - lead),
-                Math.max(logged.getTimeMs(), wall.latest() - lead),
+                Math.max(logged.getTimeMs(), time.earliest()),
+                Math.max(logged.getTimeMs(), time.latest()),
                 wall.nanos());
     }
 
-    private void log(long leadMillis, long timeMillis) {
+    private static ClockLead leap(ClockLead before, long leadMillis, long timeMillis) {
+        long setback = before.getLeadMs() - leadMillis;
+        long least = before.getLeastSetbackMs();
+        if (setback > 0 && (least == 0 || setback < least)) {
+            least = setback;
+        }
+        return ClockLead.newBuilder()
+                .setLeadMs(leadMillis)
+                .setTimeMs(timeMillis)
+                .setLeastSetbackMs(leadMillis < 0 ? least : 0)
+                .build();
+    }
+
+    private static Bounds less(Bounds wall, long leadMillis) {
+        return new Bounds(wall.earliest() - leadMillis, wall.latest() - leadMillis, wall.nanos());
+    }
+
+    private static boolean agree(Bounds one, Bounds other) {
+        return one.earliest() <= other.latest() + LEAST_MILLIS && one.latest() >= other.earliest() - LEAST_MILLIS;
+    }
+
+    private void log(ClockLead lead, boolean settles) {
         if (!logging) {
             logging = true;
             loggedNanos = host.loop().nanos();
-            ClockLead.Builder lead =
-                    ClockLead.newBuilder().setLeadMs(leadMillis).setTimeMs(timeMillis);
             host.propose(Command.newBuilder().setClockLead(lead), applied -> {
                 logging = false;
-                settled |= applied;
+                settled |= applied && settles;
             });
         }
     }

@@ -42,6 +42,9 @@ final class Reporter {
     /** The time that it had kept until then, if it knew any. */
     private @Nullable TimeBounds kept;
 
+    /** What it had saved of that time then. */
+    private Report recalled = Report.getDefaultInstance();
+
     Reporter(Host host, ControlRoute route, Stalls stalls) {
         this.stalls = stalls;
         this.host = host;
@@ -102,7 +105,7 @@ final class Reporter {
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report);
             if (reading != null) {
-                report.setTime(reading).setTimeEpoch(epoch);
+                report.setTime(reading).setTimeEpoch(epoch).mergeFrom(recalled);
             }
             if (kept != null) {
                 report.setKeptTime(kept);
@@ -127,7 +130,11 @@ final class Reporter {
         }
         answeredNanos = host.loop().nanos();
         mutedNanos = answeredNanos + Timing.rest(host.map(), answeredNanos - sentNanos);
+        recalled = host.wallClock().saved.recall();
         learnTime(reply.getTime(), sentNanos, sentMillis);
+        if (reply.hasLead()) {
+            host.wallClock().remember(reply.getLead());
+        }
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
         host.setCores(reply.getCores());

@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
+import dev.meander.server.base.SavedTime;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
@@ -91,6 +92,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.disk = disk;
         this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
+        services.wallClock().saved.restore(saved.getTime());
         changes.setNumber(1);
     }
 
@@ -357,13 +359,18 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     private void saveNode() {
-        if (rollback.takeChanged() || identityChanged) {
+        SavedTime time = services.wallClock().saved;
+        boolean timeChanged = time.takeChanged();
+        if (rollback.takeChanged() || identityChanged || timeChanged) {
             identityChanged = false;
             NodeRecord.Builder node = NodeRecord.newBuilder()
                     .setFormat(SavedState.FORMAT)
                     .setVersion(services.version().current())
                     .setNode(services.node())
                     .setCluster(cluster);
+            if (time.memory().getTimeMs() != 0) {
+                node.setTime(time.memory());
+            }
             rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }

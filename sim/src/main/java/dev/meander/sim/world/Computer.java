@@ -28,6 +28,7 @@ public final class Computer {
 
     private long wallOffsetMicros = EPOCH_MICROS;
     boolean powered = true;
+    int boots = 1;
     long sentMessages;
     boolean metered;
     long cpuNanos;

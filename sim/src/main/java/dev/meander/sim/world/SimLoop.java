@@ -49,6 +49,11 @@ public final class SimLoop implements Loop {
     }
 
     @Override
+    public Uptime uptime() {
+        return new Uptime(((long) computer.name().hashCode() << 32) + computer.boots, computer.elapsedNanos() / MILLIS);
+    }
+
+    @Override
     public long nanos() {
         long reading = clockOrigin + computer.elapsedNanos();
         if (stumbleNanos > 0 && running && random.nextInt(8) == 0) {

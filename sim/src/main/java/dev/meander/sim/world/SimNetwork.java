@@ -93,6 +93,7 @@ public final class SimNetwork {
     public void kill(SimLoop loop, boolean powerLoss) {
         loop.kill();
         loop.computer.powered = !powerLoss;
+        loop.computer.boots += powerLoss ? 1 : 0;
         listeners.remove(loop.computer);
         links.stream().filter(link -> link.loop == loop).toList().forEach(SimLink::reset);
     }
