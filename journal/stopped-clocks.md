@@ -54,7 +54,9 @@ Clocks are named by a random id for each start of a server, not by link, so a st
   notes. The slack now follows what the window fell short.
 - The simulator's first timers were delayed by the whole pause twice.
 
-## What is left
+## What was left
+
+This was closed later, by [witnesses](bugs/two-stopped-clocks-stale-answer.md).
 
 If the caller's machine and the server's both stop, within one query or the 8 s for which a reading is kept, neither can know.
 Only a round trip for every query would close that. Two machines cloned from one memory image share a boot id, and count as one.

@@ -23,22 +23,34 @@ The leader's own monotonic clock alone would not do: one paused machine would se
 At first only leaps ahead went into the lead. A model that tried to break the fix set the clocks back for 5 s: the time followed them, took their correction for a leap, and stayed an hour
 behind. Now both directions do. After a start of most servers the time is no later than the wall clocks say, and no earlier than when it was last logged, which is every 5 minutes.
 
-**Still open:** if most servers start anew with their wall clocks ahead, items go early. We first wrote that nothing can tell this from a long outage, and a model
-reviewing the claim refuted it. That holds only if every machine reboots. Where only processes restart, a monotonic reading saved with the boot id gives the true
-downtime, and a server that ran throughout contradicts the leap. Neither is built.
+A leap during a restart of most servers still deleted early. We first wrote that nothing can tell this from a long outage, and a model reviewing the claim refuted it: that holds only if
+every machine reboots. Now each server saves the time with its boot id and uptime (`SavedTime`), and most of those stand in for the kept time. Fewer, down to one, can bear
+the wall clocks out or hold the time back. They cannot advance it, since one wrong clock must delete nothing.
+
+A model trying to break the fix also set clocks right that were an hour ahead, and later restarted all servers. Items were late by the outage, since a lead below zero was dropped at a start:
+the clocks might have dipped and been set right meanwhile. Uptimes now settle that. After a reboot the lead is kept if the wall clocks have gone on by less than the smallest leap
+back that is in it, for then none can have been undone. Comparing with the whole lead would have deleted early where only one of two leaps was undone.
 
 ## Cost
 
-Cluster version 2, and a report is about 25 bytes longer. Time in which most servers' machines were asleep looks like a leap, so it no longer counts: items go that much later.
+Cluster version 2, and a report is about 80 bytes longer. Time in which most servers' machines were asleep while the servers ran looks like a leap, so it no longer counts: items go that much later.
+If most machines reboot and the others were paused meanwhile, items are late by that pause.
 
 ## Test
 
-`ExpiryScenarioTest.aLeapOfMostClocksMakesItNeitherEarlyNorLate` and `aLeapThatIsUndoneWhileTheClusterIsDownDoesNotStopTheTime`.
-`clocksThatLeapWhileTheClusterIsDownDeleteNothingEarly` is the expected failure of what is left.
+In `ExpiryScenarioTest`: `aLeapOfMostClocksMakesItNeitherEarlyNorLate`, `aLeapDuringARestartMakesItNeitherEarlyNorLate`, `aLeapThatIsUndoneWhileTheClusterIsDownDoesNotStopTheTime` and
+`timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack`.
 
-## Open: a correction that stays
+## Open: all machines reboot
 
-A model trying to break the fix set clocks that were an hour ahead right, and later restarted all servers. Items were then late by the outage and up to 5 minutes,
-which 0.3.0 did not do. After a start, a lead below zero is dropped, since the clocks may have dipped and been set right meanwhile; keeping it would then delete
-items an hour early. Late is the lesser harm, so the fix stays. Logging the wall clocks' own reading with the lead might tell the two apart in most cases, and is
-untried. `ExpiryScenarioTest.timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack` shows it.
+No monotonic clock then spans the outage. Take two histories with the same disks, and the same wall clocks at the start:
+
+| | One | The other |
+|---|---|---|
+| Early | Off for a day | Off for a minute, and the clocks leapt a day ahead |
+| Late | The clocks were set back an hour for good, then off for 61 minutes | They dipped an hour, were off for a minute, and were set right |
+
+The servers see the same in both, and an item with half an hour left must go in one and stay in the other. So no rule is right in both, short of a clock outside the cluster. Never counting an outage would
+end early deletes, but make every item late after every loss of power. We trust the wall clocks in the first row, and keep the item in the second.
+
+The expected failures are `clocksThatLeapWhileAllMachinesAreOffDeleteNothingEarly` and `timePassesWhileAllMachinesAreOffForLongerThanTheirClocksWereSetBack`.
