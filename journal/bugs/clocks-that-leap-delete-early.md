@@ -31,6 +31,9 @@ A model trying to break the fix also set clocks right that were an hour ahead, a
 the clocks might have dipped and been set right meanwhile. Uptimes now settle that. After a reboot the lead is kept if the wall clocks have gone on by less than the smallest leap
 back that is in it, for then none can have been undone. Comparing with the whole lead would have deleted early where only one of two leaps was undone.
 
+A model reading the code saw that a server which wakes from a pause compared the time with its wall clock without the lead. Under a lead below zero it so trusted a time that
+had stood still, and could set deadlines early. It now takes the lead off (`WallClockTest`).
+
 ## Cost
 
 Cluster version 2, and a report is about 80 bytes longer. Time in which most servers' machines were asleep while the servers ran looks like a leap, so it no longer counts: items go that much later.

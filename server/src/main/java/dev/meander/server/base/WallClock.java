@@ -100,9 +100,8 @@ public final class WallClock {
     /** Whether a new deadline may be counted from {@link #latestMillis}, which a pause of the machine leaves behind. */
     public boolean isCurrent() {
         watchForLeap();
-        return bounds != null
-                && !vague
-                && (doubtedUntilNanos.isEmpty() || latestMillis() + LEAP_MILLIS >= loop.wallMicros() / 1000);
+        long ownMillis = loop.wallMicros() / 1000 - saved.memory().getLead().getLeadMs();
+        return bounds != null && !vague && (doubtedUntilNanos.isEmpty() || latestMillis() + LEAP_MILLIS >= ownMillis);
     }
 
     /** While it is not current: for how long writes have been waiting for it. */
