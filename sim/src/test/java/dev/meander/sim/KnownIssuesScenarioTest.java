@@ -4,9 +4,7 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
-import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
@@ -19,8 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Known issues that take several faults together. Each test asserts the promise, and is expected to fail. */
 class KnownIssuesScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
-    private static final Point SYDNEY = new Point(-33.87, 151.21);
-    private static final Question AT_PARIS = Question.search(new Area.Circle(PARIS, 1));
 
     @Test
     void twoServersThatWereOnlyCutOffSaveNothingAfterARecovery() {
