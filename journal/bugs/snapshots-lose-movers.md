@@ -23,16 +23,18 @@ A kept row must not undo a delete. So it is used only if the item's home lists i
 - The first version took that last fact from the floor, which a revival raises, and so it skipped revived ranges. That brought back an item which had been deleted 70 s before the
   snapshot of its new range. A revived range now records its old floor.
 - Ground that served after the restore forgot the rows 30 s later, before an operator would have run `recover`. After a start, notes now stay until the whole cluster has been seen to serve.
+- As first landed, the rows had no limit. A model testing the fix moved items of 200 KB back and forth, so that 30 MB of items took 891 MB of disk, and `recover`, which rebuilds a range in memory, killed the last survivor.
+  A range now keeps 32 MiB at most (`KeptRowsTest`). Each note has its row's size in spare bits, so all replicas count alike.
 - Rows in the notes' pages would have counted against memory, and refused moves of large items.
 
-What is left: snapshots that span more than `notes.retention-ms`; a range all of whose replicas moved from later copies to earlier ones; an item that moved while its layer was being dropped; and writes
+What is left: moves beyond that limit; snapshots that span more than `notes.retention-ms`; a range all of whose replicas moved from later copies to earlier ones; an item that moved while its layer was being dropped; and writes
 after the restore that fill a quarter of the room for notes before `recover` runs.
 
 ## Cost
 
-Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none. Each server asks for a status after its start.
+Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none but in a recovery. Each server asks for a status after its start.
 
 ## Test
 
-`SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. Its random case passed 200 seeds. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
+`SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
 excuses an item that is gone after snapshots.

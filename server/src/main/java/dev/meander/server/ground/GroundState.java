@@ -73,8 +73,6 @@ public final class GroundState implements RangeState {
     /** Whether that entry asks for {@link KeptRows}. */
     private boolean keeping;
 
-    private long keptBytes;
-
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link Newcomers}. */
     private boolean blind;
 
@@ -466,12 +464,11 @@ public final class GroundState implements RangeState {
             pages.put(cell, name, row, changes.number());
             return;
         }
-        boolean keep = keeping && !step.getArrive() && !step.getDeleted();
+        boolean keep = keeping && !step.getArrive() && !step.getDeleted() && notes.keptBytes() < KeptRows.MAX_BYTES;
         if (keep) {
             changes.putRow(name.groundKey(cell), KeptRows.rowName(name, step.getVersion()), row);
-            keptBytes += row.length;
         }
-        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep);
+        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep ? row.length : 0);
         departures.add(cell, name, row, step.getVersion());
         notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());
@@ -626,7 +623,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public long keptBytes() {
-        return keptBytes;
+        return notes.keptBytes();
     }
 
     @Override

@@ -19,6 +19,9 @@ public final class KeptRows {
     /** The cluster version that has them. */
     public static final int SINCE_VERSION = 2;
 
+    /** A range with so many keeps no further ones. They do not make it split, and a recovery rebuilds it with them in memory. */
+    static final long MAX_BYTES = 32 << 20;
+
     private static final short PREFIX = 0x00FF;
 
     private KeptRows() {}

@@ -1,11 +1,13 @@
 package dev.meander.server.ground;
 
+import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Change;
 import dev.meander.wire.Note;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -33,8 +35,8 @@ final class NotePage {
     private static final int NAME_BYTES = -2;
     private static final int FIELD_BYTES = 74;
     private static final long DELETED = -1;
-    /** Added to the name's length: see {@link KeptRows}. */
-    private static final int KEEPS_ROW = 1 << 15;
+    /** Of the name's length. The bits above are 0, or else the logarithm of the size of its {@link KeptRows kept row}, rounded up. */
+    private static final int NAME_BITS = 10;
 
     /** Where it is stored. */
     final Key key;
@@ -79,10 +81,10 @@ final class NotePage {
     }
 
     int previous(int end) {
-        return end - FIELD_BYTES - (bytes.getChar(end + NAME_BYTES) & ~KEEPS_ROW);
+        return end - FIELD_BYTES - (bytes.getChar(end + NAME_BYTES) & ((1 << NAME_BITS) - 1));
     }
 
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, int keptBytes) {
         reserve(name.bytes().length + FIELD_BYTES)
                 .put(name.bytes())
                 .putLong(number)
@@ -94,7 +96,8 @@ final class NotePage {
                 .putDouble(fromLon)
                 .putDouble(step.getLat())
                 .putDouble(step.getLon())
-                .putChar((char) (name.bytes().length | (keepsRow ? KEEPS_ROW : 0)));
+                .putChar((char) (name.bytes().length
+                        | (keptBytes == 0 ? 0 : IntMath.log2(keptBytes, RoundingMode.CEILING) << NAME_BITS)));
         highestVersion = Math.max(highestVersion, step.getVersion());
         layerBits |= layerBit(end());
     }
@@ -129,7 +132,13 @@ final class NotePage {
     }
 
     boolean keepsRow(int end) {
-        return (bytes.getChar(end + NAME_BYTES) & KEEPS_ROW) != 0;
+        return keptBytes(end) != 0;
+    }
+
+    /** Rounded up to a power of two. */
+    long keptBytes(int end) {
+        int log = bytes.getChar(end + NAME_BYTES) >>> NAME_BITS;
+        return log == 0 ? 0 : 1L << log;
     }
 
     boolean isDeletion(int end) {

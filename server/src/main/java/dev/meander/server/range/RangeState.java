@@ -158,7 +158,7 @@ public interface RangeState {
         return 0;
     }
 
-    /** The rows that this state has put on the disk for its notes since it was made, be they still there or not. */
+    /** About the size of the rows that the notes in memory keep on the disk. */
     default long keptBytes() {
         return 0;
     }
