@@ -121,6 +121,30 @@ class OldDiskScenarioTest {
         assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
     }
 
+    /** Here n3 has last heard that n1 and n2 had parted, so only its own absence keeps it from vouching. */
+    @ParameterizedTest
+    @CsvSource({"1, down, true", "2, paused, true", "3, cut off, false"})
+    void norCanOneThatMissedTheReturnOfTheThird(long seed, String how, boolean copiedAtOnce) {
+        threeServers(seed);
+        n2.stop(true);
+        stage.world.runFor(8 * SECONDS);
+        Runnable back = takeAway(n3, how);
+        DiskImage early = n1.drive.image.copy();
+        stage.world.runFor(4 * SECONDS);
+        n2.start();
+        stage.world.runFor(10 * SECONDS);
+        goOnAndRestore(copiedAtOnce ? early : n1.drive.image.copy());
+        back.run();
+        n1.start();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("waits for n2");
+        assertThat(n1.host().diskState().getVouchable()).isFalse();
+
+        n2.start();
+        awaitItems(11);
+        assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aCopyOfAnIdleDiskIsFoundOutByAPeerThatIsCutOffLater(long seed) {

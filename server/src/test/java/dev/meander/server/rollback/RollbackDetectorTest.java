@@ -261,6 +261,7 @@ class RollbackDetectorTest {
         first.restart();
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(2L);
+        assertThat(first.detector.vouch(now)).isFalse();
     }
 
     @Test
@@ -273,6 +274,7 @@ class RollbackDetectorTest {
         first.restart();
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(2L);
+        assertThat(first.detector.vouch(now)).isFalse();
     }
 
     @Test
@@ -295,6 +297,7 @@ class RollbackDetectorTest {
         servers.subList(0, 3).forEach(Server::restart);
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(3L, 4L);
+        assertThat(first.detector.vouch(now)).isFalse();
         servers.get(3).restart();
         run(1);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
@@ -309,6 +312,7 @@ class RollbackDetectorTest {
         servers.subList(0, 4).forEach(Server::restart);
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(4L);
+        assertThat(first.detector.vouch(now)).isFalse();
     }
 
     @Test
