@@ -35,6 +35,8 @@ class HinderedMergeScenarioTest {
         stage.rest();
         stage.lead(Key.FIRST, leftLeader);
         stage.lead(border, rightLeader);
+        assertThat(stage.leader(Key.FIRST)).isSameAs(leftLeader);
+        assertThat(stage.leader(border)).isSameAs(rightLeader);
     }
 
     @Test
