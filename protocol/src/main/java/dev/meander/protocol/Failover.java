@@ -32,6 +32,11 @@ public record Failover(int electionMs, int leaseMs) {
         return stallNanos() + SLACK_NANOS / 2;
     }
 
+    /** For a stall, and for the queues to work off the writes that it has held up. */
+    public long catchUpNanos() {
+        return 2 * stallNanos();
+    }
+
     /** For a call between servers, which the callee may keep for a whole stall. */
     public long callNanos() {
         return stallNanos() + SLACK_NANOS;

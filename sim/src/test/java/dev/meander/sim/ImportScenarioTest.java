@@ -14,7 +14,6 @@ import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,9 +69,7 @@ class ImportScenarioTest {
         stage.world.runFor(60 * SECONDS);
 
         assertThat(failedMoves(stage)).isZero();
-        KnownIssue.shows(
-                "writes that failed",
-                () -> assertThat(atOnce).as("writes that failed").isZero());
+        assertThat(atOnce).as("writes that failed").isZero();
     }
 
     private static long failedMoves(Stage stage) {

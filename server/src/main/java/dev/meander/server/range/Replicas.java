@@ -96,7 +96,7 @@ public final class Replicas {
         this.logRoom = new LogRoom(services.settings(), persistence::isLogBehind);
         this.peers = new Peers(services, cadence, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
-        this.strain = new Strain(services, table, peers, residency::isImporting);
+        this.strain = new Strain(services, table, peers, residency);
         this.snapshotSender = new SnapshotSender(services, persistence);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
                 services,

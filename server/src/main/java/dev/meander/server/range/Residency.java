@@ -13,14 +13,17 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.RangeState.Shortage;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,12 @@ final class Residency implements ReplicaHost.Memory {
 
     /** Replicas that an import is filling on disk alone, and when it last did. */
     private final Map<Replica, Long> imported = new HashMap<>();
+
+    /** Replicas that an import has filled so, and that have yet to be loaded. */
+    private final Set<Replica> leftOnDisk = new HashSet<>();
+
+    /** When one of those was last being loaded. */
+    private long warmingNanos = Long.MIN_VALUE / 2;
 
     /** Those that hold up a log or a home come first, since writes wait for every replica and a search for any. */
     private final LinkedHashSet<Replica> wanted = new LinkedHashSet<>();
@@ -153,8 +162,23 @@ final class Residency implements ReplicaHost.Memory {
         }
         if (isImportedInto(replica) && !state.needsRows(command)) {
             imported.put(replica, nowNanos);
+            leftOnDisk.add(replica);
+        }
+        if (allFit && leftOnDisk.contains(replica) && changesOldItems(command)) {
+            // With pages it would apply one entry for each wait for the disk, until the import counts as over.
+            load(replica);
         }
         return state.prepare(command, readsFor(replica));
+    }
+
+    private static boolean changesOldItems(Command command) {
+        return (command.hasHome() && !command.getHome().getFresh())
+                || !command.getSteps().getStepsList().stream().allMatch(Change::getFresh);
+    }
+
+    /** Whether what an import left on disk has been loaded so lately that the writes which this held up may still be in the queues. */
+    boolean isWarming() {
+        return services.loop().nanos() - warmingNanos < services.map().failover().catchUpNanos();
     }
 
     @Override
@@ -230,6 +254,7 @@ final class Residency implements ReplicaHost.Memory {
         reading.remove(replica);
         wanted.remove(replica);
         imported.remove(replica);
+        leftOnDisk.remove(replica);
         staying.remove(replica);
     }
 
@@ -256,6 +281,10 @@ final class Residency implements ReplicaHost.Memory {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
         }
         fill();
+        leftOnDisk.removeIf(replica -> replica.state().resident());
+        if (allFit && leftOnDisk.stream().anyMatch(this::isAwaited)) {
+            warmingNanos = nowNanos;
+        }
     }
 
     /** Of the ranges that fit, loads those that were used last. */

@@ -8,7 +8,6 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.transport.Peers;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 
@@ -40,7 +39,7 @@ public final class Strain {
     private final Services services;
     private final ReplicaTable table;
     private final Peers peers;
-    private final BooleanSupplier importing;
+    private final Residency residency;
 
     private final DoubleSupplier meter;
     /** The limits for this server's cores. */
@@ -60,11 +59,11 @@ public final class Strain {
     private double groundItems;
     private double crowdShare = 1;
 
-    Strain(Services services, ReplicaTable table, Peers peers, BooleanSupplier importing) {
+    Strain(Services services, ReplicaTable table, Peers peers, Residency residency) {
         this.services = services;
         this.table = table;
         this.peers = peers;
-        this.importing = importing;
+        this.residency = residency;
 
         this.meter = services.loop().busyMeter();
         this.configured = services.settings().placement();
@@ -78,9 +77,9 @@ public final class Strain {
         configured = services.settings().placement().onCores(cores);
     }
 
-    /** See {@link Peers#isCatchingUp}. */
+    /** Whether a backlog of writes may come from a failure, or from loading an import's ranges, and so will pass. */
     public boolean isCatchingUp() {
-        return peers.isCatchingUp();
+        return peers.isCatchingUp() || residency.isWarming();
     }
 
     /** From 0 to 1. */
@@ -144,7 +143,7 @@ public final class Strain {
 
             @Override
             public boolean isImporting() {
-                return importing.getAsBoolean();
+                return residency.isImporting();
             }
 
             @Override

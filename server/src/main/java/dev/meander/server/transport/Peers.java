@@ -227,7 +227,7 @@ public final class Peers {
                 reconnect(peer, nowNanos);
             }
         }
-        catchingUp = nowNanos - failedNanos < 2 * services.map().failover().stallNanos();
+        catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos();
         return calm;
     }
 
