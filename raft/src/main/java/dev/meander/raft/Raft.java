@@ -6,6 +6,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -284,6 +285,11 @@ public final class Raft {
 
     public boolean hasQuorum() {
         return log.quorum().agrees(this::isActive);
+    }
+
+    /** As {@link #hasQuorum()}, of the replicas that pass this test. */
+    public boolean hasQuorumOf(LongPredicate fit) {
+        return log.quorum().agrees(replica -> isActive(replica) && fit.test(replica));
     }
 
     /** Whether a replica's next entry is compacted away. A member that this leader added starts so. */

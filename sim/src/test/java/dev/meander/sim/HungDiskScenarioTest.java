@@ -10,8 +10,8 @@ import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Order;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,24 +71,27 @@ class HungDiskScenarioTest {
                         .contains(hung));
     }
 
-    @Test
-    void withOneDiskHungAndAnotherServerDownWritesAreRefusedAsUnavailable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withOneDiskHungAndAnotherServerDownWritesAreRefusedAsUnavailable(boolean writeUnderWay) {
         Stage stage = new Stage(1, 3, Map.of());
         stage.put(bike(0), PLACE);
         stage.cluster.machines.getLast().failSync();
         stage.put(bike(0), PLACE);
         stage.world.runFor(20 * SECONDS);
         stage.cluster.machines.get(1).stop(false);
+        for (int i = 0; writeUnderWay && i < 30; i++) {
+            stage.client.write(List.of(Edit.put(bike(100 + i), PLACE)), _ -> {});
+        }
         stage.world.runFor(10 * SECONDS);
-        var _ = stage.client.writeNow(Edit.put(bike(1), PLACE));
 
-        KnownIssue.shows(
-                "OVERLOADED",
-                () -> assertThat(stage.client
-                                .writeNow(Edit.put(bike(1), PLACE))
-                                .error()
-                                .code())
-                        .isEqualTo(ErrorCode.UNAVAILABLE));
+        for (int i = 0; i < 20; i++) {
+            assertThat(stage.client
+                            .writeNow(Edit.put(bike(1 + i / 2), PLACE))
+                            .error()
+                            .code())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
     }
 
     private static Edit large(Stage stage, int number) {

@@ -12,7 +12,6 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,9 +67,7 @@ class LongLeaseScenarioTest {
         stage.cluster.await("all writes", 300, () -> outcomes.size() == writes);
 
         long failed = outcomes.stream().filter(outcome -> !outcome.saved()).count();
-        KnownIssue.shows(
-                "writes that failed",
-                () -> assertThat(failed).as("writes that failed").isZero());
+        assertThat(failed).as("writes that failed").isZero();
     }
 
     /** A retry waits behind its own first attempt, and must still find its receipt. */

@@ -10,6 +10,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.wire.ClusterStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,23 @@ class OutOfReachScenarioTest {
             stage.cluster.await("a status", 3, status::isDone);
             assertThat(status.join().getCurrent()).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyStatusComesThoughTwoOfThreeServersAreSilent(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(bike(0), PLACE);
+        stage.cluster.machines.subList(0, 2).forEach(Machine::pause);
+
+        List<CompletableFuture<ClusterStatus>> statuses = new ArrayList<>();
+        for (int call = 0; call < 100; call++) {
+            statuses.add(stage.client.client.status());
+            stage.world.runFor(call % 4 * SECONDS / 2);
+        }
+        stage.world.runFor(11 * SECONDS);
+
+        assertThat(statuses).allSatisfy(status -> assertThat(status).isCompleted());
     }
 
     @ParameterizedTest

@@ -49,8 +49,12 @@ final class HomeLog {
     /** Why this home takes no further write now, or null. */
     @Nullable
     Failure admit() {
-        return admission.admit() && !(admission.isLate() && home.ground.room.isHalfFull())
-                ? null
+        if (admission.admit() && !(admission.isLate() && home.ground.room.isHalfFull())) {
+            return null;
+        }
+        Failure obstacle = leadership.obstacle();
+        return obstacle != null && obstacle.getCode() == Failure.Code.UNAVAILABLE
+                ? obstacle
                 : Overload.refuse(
                         home.services.counters(), WRITES_HOME_BEHIND, "the item's home is behind with its log");
     }

@@ -133,6 +133,9 @@ public final class Leadership {
         if (raft.transferring() || !raft.hasQuorum() || freeze.isOn() || replica.isQuarantined()) {
             return replica.notLeader();
         }
+        if (!raft.hasQuorumOf(member -> !peers.logHangs(Ids.nodeOf(member)))) {
+            return refusal(Failure.Code.UNAVAILABLE, "no_majority", "has no majority whose disks are working");
+        }
         if (!replica.account.mayPropose(unappliedBytes)) {
             return refusal(Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress");
         }
@@ -417,7 +420,8 @@ public final class Leadership {
     }
 
     private void split(List<Key> keys) {
-        if (!keys.isEmpty() && replica.replicated()) {
+        // The parts' leaders would begin the wait for a silent reader's lease all over again.
+        if (!keys.isEmpty() && replica.replicated() && !hasSilentReader()) {
             take(RangeSplit.begin(
                     replica.descriptor(),
                     keys,

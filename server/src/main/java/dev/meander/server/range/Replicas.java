@@ -470,6 +470,11 @@ public final class Replicas {
         }
 
         @Override
+        public boolean logHangs() {
+            return syncs.logHangs();
+        }
+
+        @Override
         public void sign(PeerBatch.Builder batch) {
             rollback.sign(batch.setDiskSlow(syncs.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
         }

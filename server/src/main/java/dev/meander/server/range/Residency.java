@@ -178,7 +178,8 @@ final class Residency implements ReplicaHost.Memory {
 
     /** Whether what an import left on disk has been loaded so lately that the writes which this held up may still be in the queues. */
     boolean isWarming() {
-        return services.loop().nanos() - warmingNanos < services.map().failover().catchUpNanos();
+        return services.loop().nanos() - warmingNanos
+                < services.map().failover().catchUpNanos();
     }
 
     @Override

@@ -69,6 +69,11 @@ final class Syncs {
         return longestWaitTicks() >= stuckTicks;
     }
 
+    /** Twice as long as it takes to be stuck: a disk that only stalls for a moment should delay writes, and refuse none. */
+    boolean logHangs() {
+        return waitedTicks >= 2 * stuckTicks;
+    }
+
     boolean hangs() {
         return Math.max(shortWorkTicks(), longWorkTicks()) >= (long) HANG_IN_STUCK * stuckTicks;
     }

@@ -33,6 +33,7 @@ final class Peer implements Quiescence.Peer {
     boolean full;
     boolean stopping;
     boolean diskSlow;
+    boolean logHangs;
 
     /** See {@link Starvation}. */
     long delayNanos;
@@ -131,6 +132,7 @@ final class Peer implements Quiescence.Peer {
         full = incoming.getDiskFull();
         stopping = incoming.getStopping();
         diskSlow = incoming.getDiskSlow();
+        logHangs = incoming.getLogHangs();
     }
 
     private void noteLateness(long tick) {

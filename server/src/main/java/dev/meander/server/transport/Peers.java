@@ -39,6 +39,9 @@ public final class Peers {
         /** Whether the log has stopped syncing. */
         boolean isDiskStuck();
 
+        /** Whether it has done so for longer than a write waits. */
+        boolean logHangs();
+
         /** Adds what else the server says of itself to a batch that is leaving. */
         void sign(PeerBatch.Builder batch);
     }
@@ -145,6 +148,12 @@ public final class Peers {
     public boolean isFull(long node) {
         Peer peer = peers.get(node);
         return peer != null && peer.full;
+    }
+
+    /** The node may be this one. It still answers heartbeats, but can save no entry. */
+    public boolean logHangs(long node) {
+        Peer peer = peers.get(node);
+        return node == services.node() ? host.logHangs() : peer != null && peer.logHangs;
     }
 
     public boolean isOverdue(long node) {
@@ -267,6 +276,7 @@ public final class Peers {
             batch.setFrom(services.node())
                     .setTo(peer.node)
                     .setDiskFull(!host.hasRoom())
+                    .setLogHangs(host.logHangs())
                     .setStopping(stopping)
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());

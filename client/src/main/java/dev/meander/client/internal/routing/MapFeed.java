@@ -12,7 +12,9 @@ import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,15 @@ public final class MapFeed {
     /** The address of a server that answered lately, or of the next one to try. */
     public String source() {
         return sources.get(source % sources.size());
+    }
+
+    /** The first from {@link #source} on that is not among these, or that one if all are. */
+    public String sourceBesides(Set<String> addresses) {
+        return IntStream.range(source, source + sources.size())
+                .mapToObj(index -> sources.get(index % sources.size()))
+                .filter(address -> !addresses.contains(address))
+                .findFirst()
+                .orElseGet(this::source);
     }
 
     /** Moves on from this source, unless that has already happened. */
