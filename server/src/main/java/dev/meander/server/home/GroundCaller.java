@@ -144,6 +144,10 @@ final class GroundCaller {
         return replicas.strain.isCatchingUp();
     }
 
+    long explainedNanos() {
+        return replicas.strain.explainedNanos();
+    }
+
     String describeOwner(Key key) {
         ClusterMap.Route route = services.map().route(key);
         return route == null ? "a range" : "range " + route.range().getId();

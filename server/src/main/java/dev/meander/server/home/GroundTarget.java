@@ -184,10 +184,7 @@ final class GroundTarget {
             oldest = Math.min(oldest, probe.beganNanos);
         }
         admission.setCatchingUp(caller.isCatchingUp());
-        admission.observe(
-                length,
-                Math.max(0, services.loop().nanos() - oldest),
-                services.map().failover().stallNanos());
+        admission.observe(length, Math.max(0, services.loop().nanos() - oldest), caller.explainedNanos());
     }
 
     private static long oldest(List<Step> steps) {

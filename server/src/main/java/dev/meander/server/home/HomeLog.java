@@ -105,7 +105,7 @@ final class HomeLog {
         admission.observe(
                 proposed.stream().mapToInt(Entry::writes).sum(),
                 proposed.isEmpty() ? 0 : nowNanos - proposed.element().beganNanos,
-                home.services.map().failover().stallNanos());
+                home.replicas.strain.explainedNanos());
         if (!toRenumber.isEmpty() || nowNanos - proposedNanos > QUIET_NANOS) {
             flush();
         }

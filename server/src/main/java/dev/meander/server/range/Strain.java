@@ -4,6 +4,7 @@ import dev.meander.geo.Span;
 import dev.meander.placement.Machines;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
+import dev.meander.protocol.Failover;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -80,6 +81,15 @@ public final class Strain {
     /** Whether a backlog of writes may come from a failure, or from loading an import's ranges, and so will pass. */
     public boolean isCatchingUp() {
         return peers.isCatchingUp() || residency.isWarming();
+    }
+
+    /**
+     * The longest wait of a write that does not show its range to be stuck. While an import's ranges are loaded, a write
+     * may wait for each replica in turn.
+     */
+    public long explainedNanos() {
+        Failover failover = services.map().failover();
+        return residency.isWarming() ? failover.catchUpNanos() : failover.stallNanos();
     }
 
     /** From 0 to 1. */
