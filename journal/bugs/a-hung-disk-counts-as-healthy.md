@@ -8,9 +8,10 @@
 
 **Fix.** After 10 s it stops reporting and is not ready. The control range then has it as down, whatever release leads it: `status` lists it, counts it out of majorities, and repair replaces its replicas.
 
-**Open.** With a second server down, writes are still refused as `overloaded` and not as `unavailable`, since a leader takes replies to heartbeats for a majority. Peers would have to
-be told that it is the log that hangs: a server whose reads hang still makes a majority.
+With a second server down, writes were also refused as `overloaded` and not as `unavailable`, or left in doubt, since a leader took replies to heartbeats for a majority. A server whose log has not synced for 4 s
+now says so in its batches, and a leader counts it out of the majority for writes. It is only the log that counts: a server whose reads hang still makes a majority. Judging by entries that stay uncommitted
+would need no new field, but cannot tell a hung disk from an overload, which a batch must wait out. On real processes 3 of 3 puts were `overloaded` before, and all `unavailable` after.
 
 **Cost.** `status` says `down` and not why; the server's log and `/readyz` do.
 
-**Test.** `HungDiskScenarioTest.aServerWhoseSyncsHangIsAProblemAndIsRepairedAround`. `withOneDiskHungAndAnotherServerDownWritesAreRefusedAsUnavailable` is expected to fail.
+**Test.** `HungDiskScenarioTest.aServerWhoseSyncsHangIsAProblemAndIsRepairedAround` and `withOneDiskHungAndAnotherServerDownWritesAreRefusedAsUnavailable`.

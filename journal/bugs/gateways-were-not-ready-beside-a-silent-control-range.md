@@ -11,7 +11,7 @@ looks for a live server as soon as it has moved on.
 
 A range that did not serve a client was also always said to need a majority. The client now says so only if most of the replicas do not answer it.
 
-A status can still meet silent servers twice and run out of time: with two of three servers paused, 1 of 9 calls of `/v1/status` failed, and 3 of 8 before.
+A status could [still meet silent servers twice](status-met-silent-servers-twice.md) and run out of time.
 
 **Cost.** A status that meets two slow tries comes from the map alone, where a third might have reached the control range.
 

@@ -18,9 +18,7 @@ It is held back for one failure's stall besides, which follows the settings.
 
 The first test passed without the fix: the planner had moved the home's lead off the server that it killed. It now breaks the client's link instead.
 
-**Still open:** with a lease of 60 s, 1,230 of 25,000 writes on real processes were refused, since some ranges held writes for longer than one stall. In the simulator some of those
-also end in doubt; it shows with 20 s, and not with 6 s. A guess, not checked: a range that changes its leader during the wait begins it anew.
-`LongLeaseScenarioTest.norDoesItWithTheLongestLeaseAndManyRanges` is its expected failure.
+Some ranges held writes for longer than one stall all the same: [a split began the wait anew](a-split-renews-a-dead-lease.md).
 
 ## Cost
 
