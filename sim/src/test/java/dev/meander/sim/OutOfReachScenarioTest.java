@@ -3,16 +3,22 @@ package dev.meander.sim;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.Stage.key;
 import static dev.meander.sim.world.World.SECONDS;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.world.Computer;
 import dev.meander.wire.ClusterStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +82,22 @@ class OutOfReachScenarioTest {
             assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Servers that are down"));
         }
         assertThat(stage.problems()).singleElement().asString().contains("Broken links", other + " to " + leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void norIsAZoneThatIsCutFromTheControlLeadersZone(long seed) {
+        Stage stage = new Stage(seed, 6, Map.of());
+        String zone = stage.leader(Key.CONTROL).zone();
+        Map<String, List<Computer>> zones = stage.cluster.machines.stream()
+                .collect(groupingBy(Machine::zone, TreeMap::new, mapping(machine -> machine.computer, toList())));
+        List<Computer> near = requireNonNull(zones.remove(zone));
+        stage.cluster.network.separate(near, zones.values().iterator().next());
+
+        for (int look = 0; look < 40; look++) {
+            stage.world.runFor(SECONDS / 4);
+            assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Servers that are down"));
+        }
     }
 
     @Test

@@ -4,6 +4,9 @@ import dev.meander.server.transport.Detour;
 import dev.meander.wire.Message;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,9 @@ import java.util.function.Consumer;
 final class ControlLink implements Detour.Traveller {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int SLOW_DELAYS = 4;
+
+    /** In one round of all servers, unless there are more servers than this. */
+    private static final int PINGS_OF_ALL = 128;
 
     private record Call(Message request, long deadlineNanos, Consumer<Message> onReply) {}
 
@@ -28,6 +34,8 @@ final class ControlLink implements Detour.Traveller {
     private long delayNanos;
 
     private long seekNanos;
+    /** Since the leader last answered. */
+    private int seeks;
 
     ControlLink(Host host, long leader) {
         this.host = host;
@@ -45,20 +53,29 @@ final class ControlLink implements Detour.Traveller {
         detour.tick(now);
         if (isSilent() && now >= seekNanos) {
             seekNanos = now + Math.min(now - owedNanos, Timing.silence(host.map()));
-            detour.seek(oneRelay());
+            someRelays().forEach(relay -> detour.seek(List.of(relay)));
         }
     }
 
-    /** At random: all servers find a dead leader silent at once, and would swamp its followers during their election. */
-    private List<Long> oneRelay() {
-        List<Long> others = host.map().servers().stream()
-                .filter(Roster::holdsItsName)
+    /**
+     * At random: all servers find a dead leader silent at once, and would swamp its followers during their election.
+     * Every other time those of a third zone come first, as the link between two whole zones may be broken.
+     */
+    private List<Long> someRelays() {
+        Server self = host.self();
+        Server far = host.map().server(leader);
+        List<Server> others = new ArrayList<>(host.map().servers());
+        others.removeIf(
+                other -> !Roster.holdsItsName(other) || other.getId() == leader || other.getId() == self.getId());
+        Collections.shuffle(others, host.loop().random());
+        if (seeks++ % 2 == 0 && far != null) {
+            List<String> ends = List.of(self.getZone(), far.getZone());
+            others.sort(Comparator.comparing(other -> ends.contains(other.getZone())));
+        }
+        return others.stream()
+                .limit(Math.max(1, PINGS_OF_ALL / Math.max(1, others.size())))
                 .map(Server::getId)
-                .filter(node -> node != leader && node != host.self().getId())
                 .toList();
-        return others.isEmpty()
-                ? others
-                : List.of(others.get(host.loop().random().nextInt(others.size())));
     }
 
     void describe(Report.Builder report) {
@@ -90,6 +107,7 @@ final class ControlLink implements Detour.Traveller {
         detour.call(call.request.toBuilder(), call.deadlineNanos - now, reply -> {
             if (!Detour.isLost(reply)) {
                 owedNanos = NEVER;
+                seeks = 0;
                 delayNanos = host.loop().nanos() - now;
             }
             if (awaited.remove(number) != null) {
