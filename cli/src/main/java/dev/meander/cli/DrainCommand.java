@@ -30,7 +30,9 @@ final class DrainCommand extends ClientCommand {
         try (MeanderClient client = cluster.connect()) {
             int left = -1;
             long progressNanos = System.nanoTime();
-            for (reply = ask(client); !reply.getDone() && !noWait; reply = ask(client)) {
+            for (reply = ask(client, DrainReply.getDefaultInstance());
+                    !reply.getDone() && !noWait;
+                    reply = ask(client, reply)) {
                 if (reply.getReplicasLeft() != left && !cancel) {
                     left = reply.getReplicasLeft();
                     progressNanos = System.nanoTime();
@@ -54,7 +56,7 @@ final class DrainCommand extends ClientCommand {
         return Exit.OK;
     }
 
-    private DrainReply ask(MeanderClient client) {
-        return cancel ? client.cancelDrain(name) : client.drain(name);
+    private DrainReply ask(MeanderClient client, DrainReply last) {
+        return cancel ? client.cancelDrain(name) : client.drain(name, last);
     }
 }

@@ -270,6 +270,11 @@ public final class AsyncClient implements AutoCloseable {
         return drain(DrainRequest.newBuilder().setName(server));
     }
 
+    /** Follows the drain that gave {@code last}. Fails with {@code CONFLICT} once that has been cancelled. */
+    public CompletableFuture<DrainReply> drain(String server, DrainReply last) {
+        return drain(DrainRequest.newBuilder().setName(server).setRevision(last.getRevision()));
+    }
+
     /** Takes a drained server back into service. */
     public CompletableFuture<DrainReply> cancelDrain(String server) {
         return drain(DrainRequest.newBuilder().setName(server).setCancel(true));

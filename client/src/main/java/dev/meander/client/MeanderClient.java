@@ -174,6 +174,11 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.drain(server));
     }
 
+    /** Follows the drain that gave {@code last}. Fails with {@code CONFLICT} once that has been cancelled. */
+    public DrainReply drain(String server, DrainReply last) {
+        return await(() -> async.drain(server, last));
+    }
+
     public DrainReply cancelDrain(String server) {
         return await(() -> async.cancelDrain(server));
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
+import dev.meander.wire.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,24 @@ class DrainScenarioTest extends Servers {
         drained.run(computer("a3"));
         world.runFor(60 * SECONDS);
         assertThat(status(asked).getNodes(3).getState()).isEqualTo("drained");
+    }
+
+    @Test
+    void watchingADrainDoesNotUndoItsCancel() {
+        DrainRequest.Builder order = DrainRequest.newBuilder().setName("n3");
+        order.setRevision(ask(order).getControlReply().getDrain().getRevision());
+        world.runFor(SECONDS);
+        assertThat(ask(order).hasFailure()).isFalse();
+        ask(DrainRequest.newBuilder().setName("n3").setCancel(true));
+        world.runFor(2 * SECONDS);
+
+        assertThat(ask(order).getFailure().getMessage()).contains("cancelled");
+        world.runFor(5 * SECONDS);
+        assertThat(status(asked).getNodes(3).getState()).isEqualTo("up");
+    }
+
+    private Message ask(DrainRequest.Builder order) {
+        return ask(asked, ControlRequest.newBuilder().setDrain(order));
     }
 
     private void drain() {

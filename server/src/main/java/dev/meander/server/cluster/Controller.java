@@ -153,7 +153,14 @@ final class Controller {
         }
         Server.State wanted = request.getCancel() ? Server.State.ACTIVE : Server.State.DRAINING;
         int left = replicasOn(server);
+        long revision = request.getRevision() == 0 ? server.getRevision() : request.getRevision();
         if (server.getState() != wanted) {
+            if (revision != server.getRevision()) {
+                return failed(
+                        Failure.Code.CONFLICT,
+                        "the drain of " + server.getName()
+                                + " has been cancelled, or the server has changed meanwhile");
+            }
             long others = roster.activeBesides(server);
             if (wanted == Server.State.DRAINING && others < policy.minReplicas()) {
                 return failed(
@@ -168,6 +175,8 @@ final class Controller {
         return answered(ControlReply.newBuilder()
                 .setDrain(DrainReply.newBuilder()
                         .setReplicasLeft(left)
+                        // The client sends it back, which a server of 0.3.0 would refuse.
+                        .setRevision(host.version().current() > 1 ? revision : 0)
                         .setDone(server.getState() == wanted && (request.getCancel() || drained))));
     }
 
