@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
 final class Reception {
+    /** The cluster version from which a recovery stops if a server refuses it. */
+    private static final int HEEDS_REFUSALS = 2;
+
     private final Services services;
     private final CallMonitor monitor;
     private final int clockId;
@@ -79,7 +82,7 @@ final class Reception {
         if (Impostors.isFromOne(services, link, request)) {
             return Wire.failed(Failure.Code.UNAVAILABLE, "this server knows the sender at another address");
         }
-        if (request.hasRecovery() && link.version() < services.version().current()) {
+        if (request.hasRecovery() && link.version() < leastForRecovery(request, own)) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
         String reason = request.hasQuery() || request.hasFetch() || request.hasScan() ? whyNoReads : null;
@@ -88,6 +91,16 @@ final class Reception {
         }
         String excess = RequestLimits.excess(request);
         return excess == null ? null : Wire.failed(Failure.Code.TOO_LARGE, excess);
+    }
+
+    /**
+     * An empty server cannot know its cluster's version. A coordinator with only version 1 takes the servers that refuse it
+     * for dead, and would have the empty ones give them up.
+     */
+    private int leastForRecovery(Message request, long own) {
+        return own == 0 && request.getRecovery().hasFence()
+                ? Math.max(HEEDS_REFUSALS, services.version().current())
+                : services.version().current();
     }
 
     private static Link.Access accessFor(Message message) {

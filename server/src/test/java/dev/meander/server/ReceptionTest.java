@@ -1,0 +1,106 @@
+package dev.meander.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.RemoteClock;
+import dev.meander.protocol.Versions;
+import dev.meander.server.base.CallMonitor;
+import dev.meander.server.base.ClusterVersion;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.Services;
+import dev.meander.server.base.VersionClock;
+import dev.meander.server.config.Settings;
+import dev.meander.wire.Message;
+import dev.meander.wire.RecoveryRequest;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** What an empty server takes from the coordinator of a recovery. */
+class ReceptionTest implements Loop, Network {
+    private final Reception reception = new Reception(
+            new Services(
+                    1,
+                    this,
+                    new Calls(this, this),
+                    new ClusterMap(1),
+                    new Settings(Map.of()),
+                    new VersionClock(this),
+                    new Counters(),
+                    new ClusterVersion(new Versions(1, 2), false, 0)),
+            CallMonitor.NONE);
+
+    @Test
+    void aCoordinatorThatTakesRefusalsForSilenceMayLookButNotFence() {
+        RecoveryRequest.Builder fence = RecoveryRequest.newBuilder().setFence(RecoveryRequest.Fence.newBuilder());
+        assertThat(admits(1, RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder())))
+                .isTrue();
+        assertThat(admits(1, fence)).isFalse();
+        assertThat(admits(2, fence)).isTrue();
+    }
+
+    private boolean admits(int version, RecoveryRequest.Builder request) {
+        return reception.admit(
+                        new AdminLink(version),
+                        Message.newBuilder().setRecovery(request).build())
+                != null;
+    }
+
+    @Override
+    public Link connect(String address, Link.Handler handler) {
+        throw new AssertionError("it calls nobody");
+    }
+
+    @Override
+    public void listen(String address, Link.Handler handler) {}
+
+    @Override
+    public long nanos() {
+        return 0;
+    }
+
+    @Override
+    public long wallMicros() {
+        return 0;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return new SplittableRandom(1);
+    }
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    private record AdminLink(int version) implements Link {
+        @Override
+        public void send(Message message) {}
+
+        @Override
+        public boolean writable() {
+            return true;
+        }
+
+        @Override
+        public Access access() {
+            return Access.ADMIN;
+        }
+
+        @Override
+        public RemoteClock remoteClock() {
+            return new RemoteClock();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
