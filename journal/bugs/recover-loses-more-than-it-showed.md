@@ -16,8 +16,9 @@ one of those copies. The terms are kept twice, since each place alone fails in a
 
 They are not compared by the plan's code, which changes once a run has fenced: an interrupted run must be able to go on, and must still be held to the look.
 
-**What stays open.** The run is on another machine, and every server that the look reached has failed or restarted. To that run the world is the same as if nobody had looked. Only refusing every run without
-`--plan` closes it, and that stops every script written for 0.3.0 in the middle of an outage. We kept those scripts working. A look's last line gives the command with `--plan`.
+**What stays open.** The run is on another machine, and every server that the look reached has failed or restarted. To that run the world is the same as if nobody had looked. Servers could save the look in their folders,
+which would leave only those that are away or wiped. That is a fix left to try: it was not, since a look so far writes nothing to a disk that may be the last copy. Only refusing every run without
+`--plan` closes all of it, and that stops every script written for 0.3.0 in the middle of an outage. We kept those scripts working. A look's last line gives the command with `--plan`.
 
 **Cost.** A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. Servers of 0.3.0 keep no look.
 
