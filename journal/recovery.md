@@ -69,8 +69,8 @@ why a home with a bad block is not used at all.
 
 ## Left out
 
-- Two servers that are cut off together cannot be fenced: to them it looks like the death of the third. Leases from a wider quorum
-  would close that, at the price of ranges that stop when a majority of the cluster does.
+- Two servers that are cut off together cannot be fenced: to them it looks like the death of the third. A lease from a wider quorum
+  [closes part of that](bugs/cut-off-servers-go-on-after-recover.md).
 - The comparison sends every name to the coordinator, and reads all the ground once a pass. Digests by bucket would spare most of that
   when little differs. It has been run with a million items only.
 

@@ -174,6 +174,11 @@ public final class Raft {
         roles.campaign();
     }
 
+    /** Stops leading, as if it had lost its majority. */
+    public void stepDown() {
+        roles.stepDown();
+    }
+
     /** Hands over to a voter once it has caught up, refusing proposals for at most an election time-out. */
     public void transferTo(long replica) {
         if (leading() != null) {

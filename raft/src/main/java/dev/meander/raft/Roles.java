@@ -128,6 +128,12 @@ final class Roles {
         }
     }
 
+    void stepDown() {
+        if (leading != null) {
+            dropRole();
+        }
+    }
+
     /** A snapshot is about to take the place of the log up to this entry. */
     void beforeRestore(long index, long term) {
         catchUpTo(term);

@@ -32,8 +32,10 @@ import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -310,6 +312,37 @@ class RecoveryFaultsScenarioTest {
                                 .build()
                         : message);
         assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("refuses: of another release");
+    }
+
+    /** As one of 0.3.0 does, for a field that it does not know. It answers the surveys. */
+    @Test
+    void anEmptyServerThatRefusesTheFenceIsNamed() {
+        replaceDisks(n1, n2);
+        long spare = n2.host().self().getId();
+        Set<Long> sparesRun = new HashSet<>();
+        Set<Long> fences = new HashSet<>();
+        cluster.network.setCensor(message -> {
+            if (sparesRun.contains(message.getRecovery().getFence().getPreviousRun())) {
+                fences.add(message.getCall());
+                Message.Builder harmless = message.toBuilder();
+                harmless.getRecoveryBuilder().getSurveyBuilder();
+                return harmless.build();
+            }
+            if (message.getRecoveryReply().getSurvey().getSelf().getId() != spare) {
+                return message;
+            }
+            sparesRun.add(message.getRecoveryReply().getSurvey().getRun());
+            return fences.remove(message.getCall())
+                    ? message.toBuilder()
+                            .setFailure(Wire.failure(Failure.Code.INVALID, "it lacks a feature"))
+                            .build()
+                    : message;
+        });
+        assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("n2 refuses: it lacks a feature");
+
+        n2.stop(false);
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES);
     }
 
     /** By their number alone they would fit in one. */

@@ -21,6 +21,12 @@ public record Cadence(long tickNanos, int election, int beat, int turn) {
         return Math.min(MAX_CONTROL_TICKS, 1 + servers / SERVERS_PER_CONTROL_TICK);
     }
 
+    /** Longer than a range with a majority can be without a leader, even after a start. */
+    public static long patienceMs(Settings settings) {
+        return settings.get(Setting.CONFIRM_MS)
+                + 3 * settings.get(Setting.TICK_MS) * settings.get(Setting.ELECTION_TICKS);
+    }
+
     public static Cadence of(Settings settings) {
         int election = (int) settings.get(Setting.ELECTION_TICKS);
         long lease = settings.get(Setting.LEASE_MS) / settings.get(Setting.TICK_MS);

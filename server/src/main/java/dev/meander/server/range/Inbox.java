@@ -3,6 +3,7 @@ package dev.meander.server.range;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.Replica.Status;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Absent;
@@ -30,16 +31,24 @@ final class Inbox {
     private final Lifecycle lifecycle;
     private final Peers peers;
     private final SnapshotSender snapshotSender;
+    private final MembershipLease membership;
 
     /** A new range's first election often arrives a moment before the split has been applied and saved here. */
     private final Map<Long, Early> early = new HashMap<>();
 
-    Inbox(Services services, ReplicaTable table, Lifecycle lifecycle, Peers peers, SnapshotSender snapshotSender) {
+    Inbox(
+            Services services,
+            ReplicaTable table,
+            Lifecycle lifecycle,
+            Peers peers,
+            SnapshotSender snapshotSender,
+            MembershipLease membership) {
         this.services = services;
         this.table = table;
         this.lifecycle = lifecycle;
         this.peers = peers;
         this.snapshotSender = snapshotSender;
+        this.membership = membership;
     }
 
     void deliver(PeerBatch batch) {
@@ -93,6 +102,11 @@ final class Inbox {
 
     private void deliver(RaftMessage message) {
         Replica replica = table.get(message.getRange());
+        if (replica != null
+                && isVoteFor(message)
+                && !membership.mayLead(replica, services.loop().nanos())) {
+            return;
+        }
         long sender = Ids.nodeOf(message.getFrom());
         if (replica != null && replica.self() < message.getTo()) {
             // This node has been added again, so the replica that it still holds was removed.
@@ -117,6 +131,10 @@ final class Inbox {
                 peers.to(sender).addHints(replica.hint());
             }
         }
+    }
+
+    private static boolean isVoteFor(RaftMessage message) {
+        return message.getType() == RaftMessage.Type.PRE_VOTE_REPLY || message.getType() == RaftMessage.Type.VOTE_REPLY;
     }
 
     private void keep(RaftMessage message) {

@@ -6,6 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.lease.MembershipLease;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Failure;
@@ -23,18 +24,25 @@ public final class ReplicaAdmin {
     private final Lifecycle lifecycle;
     private final Persistence persistence;
     private final RangeState.Factory states;
+    private final MembershipLease membership;
 
     ReplicaAdmin(
             Services services,
             ReplicaTable table,
             Lifecycle lifecycle,
             Persistence persistence,
-            RangeState.Factory states) {
+            RangeState.Factory states,
+            MembershipLease membership) {
         this.services = services;
         this.table = table;
         this.lifecycle = lifecycle;
         this.persistence = persistence;
         this.states = states;
+        this.membership = membership;
+    }
+
+    public MembershipLease membership() {
+        return membership;
     }
 
     public Collection<Replica> all() {

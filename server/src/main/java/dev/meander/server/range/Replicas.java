@@ -12,6 +12,7 @@ import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.config.Setting;
+import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.Replica.Status;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
@@ -55,6 +56,7 @@ public final class Replicas {
     private final Persistence persistence;
     private final LogRoom logRoom;
     public final RollbackDetector rollback;
+    private final MembershipLease membership;
     private final Peers peers;
     private final Residency residency;
     private final BlockGuide guide;
@@ -125,7 +127,9 @@ public final class Replicas {
         this.reshaping = new Reshaping(services, table, lifecycle, persistence, states);
         this.snapshotReceiver =
                 new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
-        this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender);
+        this.membership = new MembershipLease(
+                services.node(), services.map(), Cadence.patienceMs(services.settings()) * 1_000_000);
+        this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender, membership);
         for (ReplicaRecord record : saved.replicas()) {
             RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
             Replica replica = lifecycle.add(record, state, Status.UNCONFIRMED);
@@ -193,7 +197,7 @@ public final class Replicas {
     }
 
     public ReplicaAdmin admin() {
-        return new ReplicaAdmin(services, table, lifecycle, persistence, states);
+        return new ReplicaAdmin(services, table, lifecycle, persistence, states, membership);
     }
 
     public @Nullable Replica get(long range) {
@@ -244,9 +248,30 @@ public final class Replicas {
             return;
         }
         long echoNanos = batch.getEchoBoot() == rollback.boot() ? batch.getEchoNanos() : 0;
+        if (echoNanos != 0) {
+            membership.vouched(batch.getFrom(), echoNanos);
+        }
+        stepDownIfCutOff(now);
         peers.heard(batch, echoNanos, now);
         if (confirmed()) {
             inbox.deliver(batch);
+        }
+    }
+
+    /** Before a batch can commit anything or renew a lease, and on each tick. */
+    private void stepDownIfCutOff(long nowNanos) {
+        if (membership.holds(nowNanos)) {
+            return;
+        }
+        for (Replica replica : List.copyOf(all())) {
+            if (replica.raft().isLeader() && !membership.mayLead(replica, nowNanos)) {
+                LOG.warn(
+                        "range {} stops: a replica is silent, and this server reaches fewer than half of the servers",
+                        replica.id());
+                replica.raft().stepDown();
+                replica.resign();
+                replica.wake();
+            }
         }
     }
 
@@ -309,6 +334,7 @@ public final class Replicas {
         long now = services.loop().nanos();
         peers.countTick();
         boolean turn = peers.ticks() % cadence.turn() == 0;
+        stepDownIfCutOff(now);
         strain.tick(now);
         rollback.tick(now);
         syncs.tick();
@@ -445,6 +471,10 @@ public final class Replicas {
         public @Nullable String whyStuck(Replica replica, boolean lacksMajority) {
             if (rollback.isStuck()) {
                 return Replicas.this.whyStuck();
+            }
+            if (!membership.mayLead(replica, services.loop().nanos())) {
+                return services.nameOf(services.node())
+                        + " reaches fewer than half of the servers, so the range needs all its replicas";
             }
             List<Long> silent = lacksMajority ? rollback.partedIn(replica.raft().members()) : List.of();
             return silent.isEmpty()

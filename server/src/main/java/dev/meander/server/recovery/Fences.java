@@ -5,8 +5,11 @@ import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Iterables;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
+import dev.meander.server.lease.MembershipLease;
+import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryReply;
@@ -15,6 +18,7 @@ import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,6 +31,7 @@ import java.util.function.Consumer;
  *   <li>A server takes no batch or step from one that has been given up, and answers with that one's record.
  *   <li>A server that has stood still for as long as a recovery takes asks others for its own record. Until it has an
  *       answer it takes no batch, so it renews no lease and commits nothing.
+ *   <li>A server that hears from too few others asks for its record too, to renew its {@link MembershipLease}.
  * </ul>
  */
 final class Fences {
@@ -34,6 +39,8 @@ final class Fences {
     private static final long RETRY_NANOS = 50_000_000;
 
     private final Services services;
+    private final ReplicaAdmin replicas;
+    private final MembershipLease membership;
     private final long stallNanos;
     /** The nodes that have yet to answer since the last stall. */
     private final Set<Long> awaited = new HashSet<>();
@@ -42,17 +49,38 @@ final class Fences {
     private long awakeMicros;
     private long deadlineNanos;
 
-    Fences(Services services) {
+    Fences(Services services, ReplicaAdmin replicas) {
+        this.replicas = replicas;
+        this.membership = replicas.membership();
         this.services = services;
-        this.stallNanos = Surveyor.patienceMs(services.settings()) * 1_000_000;
+        this.stallNanos = Cadence.patienceMs(services.settings()) * 1_000_000;
         this.awakeNanos = services.loop().nanos();
         this.awakeMicros = services.loop().wallMicros();
-        watch();
+        services.loop().schedule(stallNanos / 4, this::watch);
     }
 
     private void watch() {
         noteAwake();
+        renewMembership();
         services.loop().schedule(stallNanos / 4, this::watch);
+    }
+
+    /** Asks those who have answered lately, and as many others. */
+    private void renewMembership() {
+        long now = services.loop().nanos();
+        if (!membership.needsRenewal(replicas.all(), now)) {
+            return;
+        }
+        List<Server> others = othersShuffled();
+        others.removeIf(other -> other.getState() == Server.State.REPLACED);
+        Set<Server> chosen = others.stream()
+                .filter(other -> membership.hasVouched(other.getId(), now))
+                .limit(MembershipLease.ENOUGH)
+                .collect(toCollection(LinkedHashSet::new));
+        chosen.addAll(others);
+        for (Server other : Iterables.limit(chosen, 2 * MembershipLease.ENOUGH)) {
+            askForRecord(other, stallNanos, _ -> {});
+        }
     }
 
     /** The wall clock shows a pause that stopped the other one. If it has merely jumped, that costs a round trip. */
@@ -105,15 +133,19 @@ final class Fences {
         return true;
     }
 
-    /** Every server that took part in a recovery knows whom it gave up, so any will do. */
-    private void askAround(long nowNanos) {
+    private List<Server> othersShuffled() {
         List<Server> others = services.map().servers().stream()
                 .filter(server -> server.getId() != services.node() && server.getState() != Server.State.GONE)
                 .collect(toCollection(ArrayList::new));
         Collections.shuffle(others, services.loop().random());
+        return others;
+    }
+
+    /** Every server that took part in a recovery knows whom it gave up, so any will do. */
+    private void askAround(long nowNanos) {
         deadlineNanos = nowNanos + services.settings().nanos(Setting.CONFIRM_MS);
         awaited.clear();
-        for (Server other : Iterables.limit(others, MAX_ASKED)) {
+        for (Server other : Iterables.limit(othersShuffled(), MAX_ASKED)) {
             awaited.add(other.getId());
             ask(other, deadlineNanos);
         }
@@ -123,21 +155,30 @@ final class Fences {
         if (round != deadlineNanos || !awaited.contains(other.getId())) {
             return;
         }
+        askForRecord(other, round - services.loop().nanos(), reply -> {
+            if (!reply.hasRecord()) {
+                // The other end may have closed the link during the stall.
+                services.loop().schedule(RETRY_NANOS, () -> ask(other, round));
+            } else if (round == deadlineNanos) {
+                // One that has stood still too may know no more than this server.
+                awaited.removeIf(node -> node == other.getId() || !reply.getStalled());
+            }
+        });
+    }
+
+    private void askForRecord(Server other, long timeoutNanos, Consumer<RecoveryReply> then) {
+        long sentNanos = services.loop().nanos();
         Message.Builder request =
                 Message.newBuilder().setRecovery(RecoveryRequest.newBuilder().setRecordOf(services.node()));
-        services.calls()
-                .call(other.getAddress(), request, round - services.loop().nanos(), message -> {
-                    RecoveryReply reply = message.getRecoveryReply();
-                    if (!reply.hasRecord()) {
-                        // The other end may have closed the link during the stall.
-                        services.loop().schedule(RETRY_NANOS, () -> ask(other, round));
-                        return;
-                    }
-                    services.map().learn(reply.getRecord());
-                    if (round == deadlineNanos) {
-                        // One that has stood still too may know no more than this server.
-                        awaited.removeIf(node -> node == other.getId() || !reply.getStalled());
-                    }
-                });
+        services.calls().call(other.getAddress(), request, timeoutNanos, message -> {
+            RecoveryReply reply = message.getRecoveryReply();
+            if (reply.hasRecord()) {
+                services.map().learn(reply.getRecord());
+                if (!isGivenUp(services.node())) {
+                    membership.vouched(other.getId(), sentNanos);
+                }
+            }
+            then.accept(reply);
+        });
     }
 }

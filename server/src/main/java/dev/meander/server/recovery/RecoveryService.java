@@ -60,7 +60,7 @@ public final class RecoveryService {
         this.replicas = replicas;
         this.setAside = new WithRemnants(setAside, replicas.remnants());
         this.surveyor = new Surveyor(services, host, replicas, this.setAside);
-        this.fences = new Fences(services);
+        this.fences = new Fences(services, replicas);
         this.leaders = new LeaderRequests(services, host, replicas);
     }
 

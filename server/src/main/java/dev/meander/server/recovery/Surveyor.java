@@ -6,6 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Services;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.Setting;
@@ -39,12 +40,6 @@ final class Surveyor {
         this.host = host;
         this.replicas = replicas;
         this.setAside = setAside;
-    }
-
-    /** Longer than a range with a majority can be without a leader, even after a start. */
-    static long patienceMs(Settings settings) {
-        return settings.get(Setting.CONFIRM_MS)
-                + 3 * settings.get(Setting.TICK_MS) * settings.get(Setting.ELECTION_TICKS);
     }
 
     /** A copy, and where to read it. */
@@ -155,7 +150,7 @@ final class Surveyor {
                 .setSelf(host.self())
                 .setDisk(host.diskState())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))
-                .setPatienceMs(Ints.saturatedCast(patienceMs(settings)))
+                .setPatienceMs(Ints.saturatedCast(Cadence.patienceMs(settings)))
                 .setLeaseMs((int) settings.get(Setting.LEASE_MS))
                 .setRetentionMs((int) settings.get(Setting.RETENTION_MS));
         if (withServers) {

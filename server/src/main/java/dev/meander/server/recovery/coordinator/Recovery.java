@@ -14,6 +14,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
+import dev.meander.server.lease.MembershipLease;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Copy;
@@ -216,17 +217,16 @@ public final class Recovery {
                     return session.each(census.answers().entrySet(), answer -> {
                         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                                 .setFence(fence.setPreviousRun(answer.getValue().getRun()));
-                        CompletableFuture<RecoveryReply> reply = session.ask(answer.getKey(), request);
                         // One that is given up may set its folder aside before it has answered, and an empty one may
                         // stop for its build. The next census shows what has become of them.
                         return stale.contains(answer.getKey())
                                         || !census.joined().contains(answer.getKey())
-                                ? reply.handle((_, _) -> true)
-                                : reply;
+                                ? session.offer(answer.getValue().getSelf(), request)
+                                : session.ask(answer.getKey(), request);
                     });
                 })
                 .thenCompose(_ -> dismissReturned(census))
-                .thenCompose(_ -> awaitReturn(session.loop.nanos()))
+                .thenCompose(_ -> CompletableFuture.allOf(awaitReturn(session.loop.nanos()), outwaitCutOff(census)))
                 .thenCompose(_ -> plan(state.plan.lost(), session.loop.nanos()))
                 .thenCompose(next -> {
                     requireNotOvertaken(census, next.census);
@@ -237,6 +237,20 @@ public final class Recovery {
                     consent.require(next.census, next.plan);
                     return completedFuture(next);
                 });
+    }
+
+    /** Servers that are given up, by this run or an interrupted one, may be running: see {@link MembershipLease}. */
+    private CompletableFuture<Void> outwaitCutOff(Census census) {
+        List<Server> servers = session.map.servers();
+        Set<Long> answering = census.everyone().keySet();
+        long silent = servers.stream()
+                .filter(server -> server.getRevision() == FINAL_REVISION && !answering.contains(server.getId()))
+                .count();
+        // Of the disks that have had one name, a server counts only one.
+        long names = servers.stream().map(Server::getName).distinct().count();
+        return silent < 2 || names <= MembershipLease.SMALL_CLUSTER
+                ? completedFuture(null)
+                : session.sleep((long) (census.most(Survey::getPatienceMs) * 1e6 * Clocks.DRIFT));
     }
 
     private boolean stands(State fenced, State next) {

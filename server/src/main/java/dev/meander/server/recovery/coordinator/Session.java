@@ -135,6 +135,19 @@ final class Session {
                 });
     }
 
+    /** For a server that may stop or restart before it answers. Fails only if it refuses, as it would again. */
+    CompletableFuture<Void> offer(Server server, RecoveryRequest.Builder request) {
+        return call(server.getId(), message(request), CALL_NANOS).thenAccept(reply -> {
+            Failure failure = reply.getFailure();
+            if (reply.hasFailure() && isFinal(failure) && failure.getCode() != Failure.Code.CONFLICT) {
+                throw new RecoveryException(
+                        Failure.Code.INVALID,
+                        server.getName() + " refuses: " + failure.getMessage()
+                                + ". Stop it, or start it with the release that the cluster runs");
+            }
+        });
+    }
+
     /** Asks the leader of the key's range, until it has done what is asked. */
     CompletableFuture<RecoveryReply> askLeader(Key key, RecoveryRequest.Builder request) {
         return askLeader(key, request, () -> completedFuture(null));
