@@ -94,18 +94,19 @@ class GoodputScenarioTest {
         // Under the same load, it has the log of those 11 s to catch up on, in as long again, and must then run well
         // for 4 s.
         int seconds = 0;
-        for (;
-                seconds < 16
-                        && !victim.node().groundReplicas().stream()
-                                .allMatch(replica ->
-                                        replica.mayAnswer(victim.loop().nanos()));
-                seconds++) {
+        for (; seconds < 16 && !hasItsLeases(victim); seconds++) {
             offer(capacity / 2, 1);
         }
         assertThat(seconds).isLessThan(16);
         offer(capacity / 2, 2);
         assertThat(errors).isEmpty();
+        assertThat(hasItsLeases(victim)).as("keeps its leases").isTrue();
         end();
+    }
+
+    private static boolean hasItsLeases(Machine machine) {
+        return machine.node().groundReplicas().stream()
+                .allMatch(replica -> replica.mayAnswer(machine.loop().nanos()));
     }
 
     private void begin(long seed, int servers) {
