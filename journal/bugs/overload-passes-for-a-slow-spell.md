@@ -16,7 +16,8 @@ and on a saturated server the next ones finish most of a second later. The queue
 
 ## Fix
 
-A queue counts as keeping up only once it has drained for the target's 500 ms. By then an overload has passed the target.
+A pause in which nothing finishes is excused only if the queue, when it last moved, held no more than it had finished in the second before. Otherwise it takes every write only while
+its oldest will be within the target at the next tick.
 
 The first trace pointed elsewhere: the saturated server was silent for a second, its peers took that for a failure, and excused their queues for 8 s. That only follows from the first mistake.
 
@@ -25,14 +26,20 @@ The first trace pointed elsewhere: the saturated server was silent for a second,
 | Before | 5 of 12 |
 | No excuse after a failure, or none for a queue that has refused | 5 of 12 |
 | Never count as keeping up, and let a queue double, as 0.3.0 does | 2 of 24: 4.3 and 6.8 s |
-| Keeping up only after 500 ms (kept) | 1 of 24: 2.2 s |
+| Keeping up only after draining for 500 ms | 1 of 24: 2.2 s |
+| By its pace (kept) | 0 of 16 |
 
-In the seed that is left, one server needs four seconds for what it took before any write was late. That is among the README's known issues.
+The fourth rule was committed, and was wrong. It had been judged by the p99 alone, and by scenarios that passed on their own seeds. It refused writes with only 500 in flight, in 8 of 32 seeds.
+A model that tried to break it found that it also brought back the refusals beside a broken link, in 6 of 12 cuts: a queue near 250 ms keeps turning prompt, so it never drains for that long.
+The kept rule refused none in 32 seeds.
+
+An overload that begins with a real stall still has long waits. That is among the README's known issues.
 
 ## Cost
 
-A failure in the first half second of a slow spell can refuse writes, as in 0.3.0.
+None that was seen.
 
 ## Test
 
-`AdmissionTest.anOverloadWhoseFirstWritesFinishInTimeDoesNotPassForASlowSpell`, in which a write waited 8.6 s before. `GoodputScenarioTest` is unchanged.
+`AdmissionTest.anOverloadWhoseFirstWritesFinishInTimeDoesNotPassForASlowSpell`, in which a write waited 8.6 s before. `aStallRefusesNothingInAQueueThatHasOnlyJustTurnedLate` fails under the fourth rule.
+`GoodputScenarioTest` keeps its seeds and limits.

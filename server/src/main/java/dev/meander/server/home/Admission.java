@@ -59,7 +59,14 @@ final class Admission {
     /** Whether a write has finished since the last tick. */
     private boolean moved;
 
+    /** About how many writes finished in the second up to the last of them. */
+    private double pace;
+    /** Whether it held no more than that, when it last moved. */
+    private boolean onPace;
+
     private long lastWaitedNanos;
+    /** By how much that grew in the last tick. */
+    private long growthNanos;
     /** For how long, in whole ticks, writes have waited and none has finished. */
     private long stillNanos;
 
@@ -78,7 +85,9 @@ final class Admission {
     /** Called every tick. {@code waitedNanos} is the age of the oldest write, or 0 if there is none. */
     void observe(int length, long waitedNanos, long stallNanos) {
         stillNanos = moved || length == 0 ? 0 : stillNanos + Math.max(0, waitedNanos - lastWaitedNanos);
+        growthNanos = Math.max(0, waitedNanos - lastWaitedNanos);
         lastWaitedNanos = waitedNanos;
+        onPace = moved ? length <= pace : onPace;
         moved = false;
         invited = 0;
         spare = SHORT + (waitedNanos <= LATE_NANOS / 2 ? finishedInTick + finishedInTick / 2 : finishedInTick / 2);
@@ -115,6 +124,7 @@ final class Admission {
     }
 
     void finished(int writes, long beganNanos, long nowNanos) {
+        pace = pace * Math.max(0, 1 - (double) (nowNanos - finishedNanos) / LONG_NANOS) + writes;
         finishedNanos = nowNanos;
         moved = true;
         finishedInTick += writes;
@@ -131,13 +141,12 @@ final class Admission {
     }
 
     /**
-     * Whether its writes were quick enough to need no refusals, up to when they last moved. That shows only once it has
-     * drained for as long as a write may wait: the first writes of an overload are quick too.
+     * Whether its writes are quick enough to need no refusals, or were when they last moved. The first writes of an
+     * overload are quick too, but leave more behind than the queue's pace can carry.
      */
     private boolean keptUp() {
-        return refusingTicks == 0
-                && finishedNanos - drainingSinceNanos >= TARGET_NANOS
-                && lastWaitedNanos - stillNanos <= TARGET_NANOS;
+        long waitNanos = onPace ? lastWaitedNanos - stillNanos : lastWaitedNanos + growthNanos;
+        return refusingTicks == 0 && waitNanos <= TARGET_NANOS;
     }
 
     private boolean isOverloaded() {

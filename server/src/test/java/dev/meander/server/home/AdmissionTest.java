@@ -56,6 +56,17 @@ class AdmissionTest {
         assertThat(refused).isZero();
     }
 
+    @Test
+    void aStallRefusesNothingInAQueueThatHasOnlyJustTurnedLate() {
+        run(200, 1, 0);
+        run(2000, 1, 1);
+        run(100, 1, 0);
+        run(200, 1, 1);
+        assertThat(admission.isLate()).isTrue();
+        run(2200, 1, 0);
+        assertThat(refused).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {130, 250, 400})
     void aQueueThatFinishesInLumpsIsStillKeptShort(int lumpMillis) {
