@@ -11,6 +11,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
@@ -134,11 +135,18 @@ public final class Recovery {
         long askedNanos = session.loop.nanos();
         return surveys.take(new SpanSet()).thenCompose(census -> {
             learnLeaders(census);
-            census.leaders().forEach(leader -> leaderless.remove(Wire.span(leader.getRange())));
+            boolean last = askedNanos - beganNanos > census.most(Survey::getPatienceMs) * 1_000_000L;
+            census.leaders().stream()
+                    .map(Copy::getRange)
+                    // A leader may yet give a vote to a learner that has just died, and so lose its majority.
+                    .filter(range -> last
+                            || range.getJoining() == 0
+                            || census.answers().containsKey(Ids.nodeOf(range.getJoining())))
+                    .forEach(range -> leaderless.remove(Wire.span(range)));
             if (leaderless.isEmpty()) {
                 return completedFuture(new State(census, Plan.of(census, session.map, leaderless)));
             }
-            return askedNanos - beganNanos > census.most(Survey::getPatienceMs) * 1_000_000L
+            return last
                     ? plan(leaderless, session.loop.nanos())
                     : session.sleep(POLL_NANOS).thenCompose(_ -> watch(leaderless, beganNanos));
         });
