@@ -12,8 +12,12 @@ import dev.meander.check.history.Event.Write;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
-/** With one link broken every call is served, and {@code status} names the link if writes have to go around it. */
+/**
+ * With one link broken every call is served, neither end counts as down, and {@code status} names the link if writes have
+ * to go around it.
+ */
 final class LinkRules {
     private final History history;
     private final Verdicts verdicts;
@@ -34,6 +38,10 @@ final class LinkRules {
                 .filter(read -> isProbe(read.call()))
                 .forEach(read -> judgeProbe(read.call(), read.query()));
         verdicts.count(WHOLE, "broken links that status named", link.isNamed());
+        Pattern down = Pattern.compile("^Servers that are down.*\\b(" + link.from() + "|" + link.to() + ")\\b");
+        if (link.problems().stream().anyMatch(down.asPredicate())) {
+            verdicts.violated(WHOLE, link.start(), "status counts a server as down beside " + link);
+        }
         List<Cells> written = writes.stream()
                 .map(write -> write.change().place())
                 .filter(Objects::nonNull)

@@ -167,6 +167,13 @@ class DoctoredOutagesTest {
     }
 
     @Test
+    void aServerThatCountsAsDownBesideABrokenLink() {
+        story.events.add(layout(20, 0));
+        story.events.add(new BrokenLink("n3", "n4", nanos(10), nanos(30), List.of("Servers that are down: n4.")));
+        assertThat(story.broken()).containsExactly(WHOLE);
+    }
+
+    @Test
     void aCallThatOutlastsItsTimeout() {
         story.write("a", HERE, new Call(Role.LOAD, false, 0, nanos(3.1), nanos(3), Event.UNKNOWN, ""), 0);
         assertThat(story.broken()).isEmpty();
