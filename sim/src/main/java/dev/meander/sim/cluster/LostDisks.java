@@ -8,6 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.range.SavedState;
+import dev.meander.sim.world.Violation;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
@@ -15,6 +16,7 @@ import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Calls the operator when disks that are truly lost keep a cluster from healing, and on no other account. */
@@ -32,6 +34,7 @@ public final class LostDisks {
             cluster.world.runFor(SECONDS);
             needed = isNeeded(cluster) ? needed + 1 : 0;
             if (needed == PATIENCE_SECONDS) {
+                checkOtherRanges(cluster);
                 cluster.world.count("recovery.runs");
                 new Operator(cluster).recover();
                 return;
@@ -46,8 +49,29 @@ public final class LostDisks {
                                 !usable.containsAll(machine.host().diskState().getAwaitedList()))
                 || anyLoggedStuck(cluster)
                 || cluster.everKnown().routes(Span.ALL).stream()
-                        .anyMatch(route -> isStuck(cluster, route.range().getMembers(), usable)
-                                || lacksMajority(votersAfterMove(route.range()), usable));
+                        .anyMatch(route -> isStuck(cluster, route.range().getMembers(), usable));
+    }
+
+    /** A recovery revives every range that has no leader, and so would hide one that is stuck for another reason. */
+    private static void checkOtherRanges(SimCluster cluster) {
+        Set<Long> confirmed = cluster.running().stream()
+                .filter(machine -> machine.host().confirmed())
+                .map(machine -> machine.host().self().getId())
+                .collect(toSet());
+        for (RangeDescriptor range : cluster.ranges(Span.ALL)) {
+            if (!isLed(cluster, range)
+                    && Stream.concat(Stream.of(range.getMembers()), loggedMembers(cluster, range::equals))
+                            .noneMatch(members -> isStuck(cluster, members, confirmed))) {
+                throw new Violation(
+                        "liveness", "range " + range.getId() + " has its majority, but no leader" + cluster.describe());
+            }
+        }
+    }
+
+    private static boolean isLed(SimCluster cluster, RangeDescriptor range) {
+        return cluster.running().stream()
+                .flatMap(machine -> machine.ranges().stream())
+                .anyMatch(local -> local.leading() && local.hint().getRange().getId() == range.getId());
     }
 
     private static Set<Long> usable(SimCluster cluster) {
@@ -60,14 +84,15 @@ public final class LostDisks {
     /** Members count from the moment that they are logged, which no descriptor shows while the range has no leader. */
     private static boolean anyLoggedStuck(SimCluster cluster) {
         Set<Long> usable = usable(cluster);
-        return cluster.running().stream()
-                .flatMap(machine -> loggedMembers(cluster, machine))
+        return loggedMembers(cluster, range -> cluster.ranges(Wire.span(range)).contains(range))
                 .anyMatch(members -> isStuck(cluster, members, usable));
     }
 
-    private static Stream<Members> loggedMembers(SimCluster cluster, Machine machine) {
-        return SavedState.read(machine.drive.image.recovered(), new SplittableRandom(0)).replicas().stream()
-                .filter(copy -> cluster.ranges(Wire.span(copy.getRange())).contains(copy.getRange()))
+    private static Stream<Members> loggedMembers(SimCluster cluster, Predicate<RangeDescriptor> ranges) {
+        return cluster.running().stream()
+                .flatMap(machine ->
+                        SavedState.read(machine.drive.image.recovered(), new SplittableRandom(0)).replicas().stream())
+                .filter(copy -> ranges.test(copy.getRange()))
                 .flatMap(copy ->
                         Streams.findLast(
                                 copy.getRaft().getEntriesList().stream().filter(LogEntry::hasMembers))
@@ -85,16 +110,6 @@ public final class LostDisks {
                 cluster.holders(RangeDescriptor.newBuilder().setMembers(members).build());
         return !Wire.replicas(members).stream().map(Ids::nodeOf).allMatch(usable::contains)
                 && holders.stream().anyMatch(machine -> machine.torn || machine.isDamaged());
-    }
-
-    /** They count from the moment that the swap is logged, which no descriptor shows if it cannot commit. */
-    private static List<Long> votersAfterMove(RangeDescriptor range) {
-        return range.getJoining() == 0
-                ? List.of()
-                : Stream.concat(range.getMembers().getVotersList().stream(), Stream.of(range.getJoining()))
-                        .filter(voter -> voter != range.getLeaving())
-                        .distinct()
-                        .toList();
     }
 
     private static boolean lacksMajority(Members members, Set<Long> usable) {
