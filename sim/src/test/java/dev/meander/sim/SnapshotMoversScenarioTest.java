@@ -189,17 +189,20 @@ class SnapshotMoversScenarioTest {
         KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
     }
 
-    /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own. */
+    /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own, and those of one range last. */
     @ParameterizedTest
     @MethodSource("seeds")
     void noItemIsLostWhereverAndWheneverItMoves(long seed) {
-        stage = new Stage(seed, 6 + (int) (seed % 4), Map.of("range.max-items", "16"));
+        stage = new Stage(seed, 9 + (int) (seed % 4), Map.of("range.max-items", "16"));
         stage.populate(100);
         stage.world.runFor(10 * SECONDS);
         Details patch = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
         long end = stage.world.now() + 8 * SECONDS;
-        stage.cluster.machines.forEach(
-                machine -> stage.world.after(stage.world.between(1, 8 * SECONDS), () -> snapshot(List.of(machine))));
+        List<Machine> last = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), stage.town.place())));
+        for (Machine machine : stage.cluster.machines) {
+            long wait = stage.world.between(1, 3 * SECONDS) + (last.contains(machine) ? 5 * SECONDS : 0);
+            stage.world.after(wait, () -> snapshot(List.of(machine)));
+        }
         while (stage.world.now() <= end) {
             Name name = bike(stage.world.random().nextInt(100));
             Edit edit = stage.world.chance(0.5)
