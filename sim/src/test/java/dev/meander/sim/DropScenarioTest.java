@@ -292,7 +292,6 @@ class DropScenarioTest {
         assertEmptied(stage);
     }
 
-    /** The revived homes cannot tell such an item from one that was put after the drop had ended. */
     @Test
     void aDropThatRevivedHomesHaveYetToHearOfTakesWhatIsPatchedAfterTheRecovery() {
         Stage stage = withHeldUpDrop();
@@ -300,8 +299,25 @@ class DropScenarioTest {
         Stream.of(0, 1, 3, 4).map(stage.cluster.machines::get).forEach(machine -> machine.stop(true));
         loseSteps(stage, _ -> true);
         new Operator(stage.cluster).recover();
-        patchAll(stage);
+        patch(stage);
         loseSteps(stage, _ -> false);
+
+        assertEmptied(stage);
+    }
+
+    /** The revived homes cannot tell such an item from one that was put after the drop had ended. */
+    @Test
+    void aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom() {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(Key.FIRST, machines.subList(0, 3));
+        machines.get(5).stop(true);
+        patchAll(stage);
+        passRetention(stage);
+        Stream.of(0, 1, 3, 4).map(machines::get).forEach(machine -> machine.stop(true));
+        machines.get(5).start();
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
         stage.world.runFor(15 * World.SECONDS);
 
         long left = call(stage, client -> client.count("bikes")).join();
@@ -345,12 +361,16 @@ class DropScenarioTest {
 
     /** Those that the drop has not reached yet. */
     private static void patchAll(Stage stage) {
+        assertThat(patch(stage)).isPositive();
+    }
+
+    /** Gives how many bikes were still there. */
+    private static long patch(Stage stage) {
         Details move = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
-        assertThat(IntStream.range(0, BIKES)
-                        .mapToObj(number -> new Edit(bike(number), stage.town.place(), 0, Condition.NONE, move))
-                        .filter(edit -> stage.client.writeNow(edit).saved())
-                        .count())
-                .isPositive();
+        return IntStream.range(0, BIKES)
+                .mapToObj(number -> new Edit(bike(number), stage.town.place(), 0, Condition.NONE, move))
+                .filter(edit -> stage.client.writeNow(edit).saved())
+                .count();
     }
 
     /** Homes forget only while they take writes. */

@@ -40,7 +40,7 @@
  *   <li>A home that still cannot tell makes a <em>backdated</em> cut: at the drop's stamp, or at the end of the copy that
  *       it was revived from, if the drop was new to that. An earlier cut of the drop has taken all of that,
  *       so this does no harm twice. It spares what has been written since, so the drop is not reported
- *       as a success.
+ *       as a success. The recovery makes these cuts before the revived homes take writes again.
  * </ul>
  */
 package dev.meander.server.drop;

@@ -502,6 +502,7 @@ public final class HomeState implements RangeState {
                     changes);
         }
         if (mend.getSetBack()) {
+            mend.getCutsList().forEach(step -> take(step, changes));
             cuts.setBack(mend.getMark());
         }
         rows.changedBefore(nextVersion(mend.getMark()));

@@ -46,6 +46,9 @@ final class EvidencePage implements Disk.RowReader {
         room = pageBytes;
         page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
         page.setFloorWhenLost(meta.getFloorWhenLost());
+        meta.getCutsList().stream()
+                .filter(cut -> cut.getTracked() && cut.getCleared() == 0)
+                .forEach(page::addUnfinished);
     }
 
     RecoveryReply.Builder page() {

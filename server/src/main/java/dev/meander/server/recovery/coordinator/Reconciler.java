@@ -18,6 +18,8 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.wire.Change;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.Place;
@@ -25,6 +27,7 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +63,9 @@ final class Reconciler {
 
     private long highestVersion;
 
+    /** The drops that are under way, and whether a home that was not revived vouches for each as the first. */
+    private final Map<Drop, Boolean> drops = new LinkedHashMap<>();
+
     /**
      * @param revived the keys whose ranges may have gone back in time
      * @param items about how many there are
@@ -76,6 +82,18 @@ final class Reconciler {
     /** Of everything that has been read. */
     long highestVersion() {
         return highestVersion;
+    }
+
+    /** For revived homes, before they serve again: a patch would lift its item above the cut. */
+    List<DropStep> backdatedCuts() {
+        return drops.entrySet().stream()
+                .filter(drop -> !drop.getValue())
+                .map(drop -> DropStep.newBuilder()
+                        .setDrop(drop.getKey())
+                        .setTracked(true)
+                        .setBackdated(true)
+                        .build())
+                .toList();
     }
 
     /**
@@ -286,6 +304,8 @@ final class Reconciler {
                             pass.add(each);
                             highestVersion = Math.max(highestVersion, each.getVersion());
                         }
+                        page.getUnfinishedList()
+                                .forEach(cut -> drops.merge(cut.getDrop(), cut.getFirst(), Boolean::logicalOr));
                         // A revival raises the floor, which then tells nothing of the notes.
                         boolean raised = Span.GROUND.contains(rest.start()) && revived.contains(rest.start());
                         marks.put(rest.start(), raised ? page.getFloorWhenLost() : page.getMark());

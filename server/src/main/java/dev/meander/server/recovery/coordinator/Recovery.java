@@ -419,7 +419,9 @@ public final class Recovery {
                     return session.toEachLeader(
                             Span.HOMES,
                             RecoveryRequest.newBuilder()
-                                    .setMend(HomeMend.newBuilder().setMark(mark)));
+                                    .setMend(HomeMend.newBuilder()
+                                            .setMark(mark)
+                                            .addAllCuts(reconciler.backdatedCuts())));
                 })
                 .thenCompose(_ -> leasesOver)
                 .thenCompose(_ -> hold(ground, false))
