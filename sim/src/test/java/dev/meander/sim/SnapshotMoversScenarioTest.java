@@ -102,6 +102,20 @@ class SnapshotMoversScenarioTest {
         assertThat(keptRows()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 120})
+    void groundThatHasMovedFromTheLaterDisksToTheEarlierIsNotLost(int secondsUntilRecovery) {
+        arrange(false);
+        snapshot(early);
+        stage.place(Stage.key(bike(0), PARIS), early);
+        stage.world.runFor(3 * SECONDS);
+        restore();
+        stage.world.runFor(secondsUntilRecovery * SECONDS);
+
+        new Operator(stage.cluster).recover();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
     /** All servers restart, Sydney's with empty disks. Paris serves on while the operator takes some minutes. */
     @Test
     void groundThatServesKeepsTheRowsUntilTheRecovery() {
@@ -236,6 +250,8 @@ class SnapshotMoversScenarioTest {
         stage.rest();
         stage.place(Stage.key(bike(0), SYDNEY), early);
         stage.place(Stage.key(bike(0), PARIS), late);
+        // Until the replicas that were moved have left nothing behind.
+        stage.world.runFor(40 * SECONDS);
         stage.place(Key.CONTROL, late);
         stage.cluster
                 .ranges(Span.HOMES)

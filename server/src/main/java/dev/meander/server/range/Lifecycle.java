@@ -111,9 +111,23 @@ final class Lifecycle {
             if ((left == null || !RangeMerge.mayYetAbsorb(left.descriptor(), replica.descriptor()))
                     && mayDiscard(replica, successor)
                     && livesOnElsewhere(replica)) {
-                supersede(replica, Wire.span(successor));
+                if (mayLinger(replica)) {
+                    services.counters().count(REPLICAS_REMOVED);
+                    remnants.letLinger(replica);
+                    retire(replica);
+                } else {
+                    supersede(replica, Wire.span(successor));
+                }
             }
         }
+    }
+
+    /** A home need not, since the ground can rebuild it. */
+    private boolean mayLinger(Replica replica) {
+        return replica.kind() == RangeKind.GROUND
+                && replica.status == Status.ACTIVE
+                && !replica.isQuarantined()
+                && persistence.hasRoom();
     }
 
     /** Whether its rows may go now, to make way for a later state of its range or for none. If not, ask again. */
@@ -198,8 +212,10 @@ final class Lifecycle {
     }
 
     void eraseNeedlessRemnants() {
-        remnants.wholeElsewhere(members -> rollback.isInTouchWith(
-                        members, services.node(), services.loop().nanos()))
+        remnants.wholeElsewhere(
+                        members -> rollback.isInTouchWith(
+                                members, services.node(), services.loop().nanos()),
+                        parts.vigil())
                 .forEach(this::erase);
     }
 

@@ -7,6 +7,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
@@ -27,9 +28,14 @@ import java.util.function.Predicate;
  * keys stay on the disk, with the follower's last record, as a <em>remnant</em>. Nothing but a recovery reads one, and to
  * that it looks like a set-aside folder in which all other keys are damaged. The ground that a recovery replaces
  * is kept in the same way, since its successor begins with one copy too.
+ *
+ * <p>The ground of a replica that has moved away <em>lingers</em> for the retention time, however whole it is elsewhere: the
+ * disks that it went to may be restored to before they got it. A start begins that time anew.
  */
 public final class Remnants {
-    private record Remnant(ReplicaRecord record, SpanSet keys) {}
+    private static final String MOVED = "moved-";
+
+    private record Remnant(ReplicaRecord record, SpanSet keys, boolean moved, long sinceNanos) {}
 
     private final Services services;
     private final Disk disk;
@@ -43,20 +49,44 @@ public final class Remnants {
         this.disk = disk;
         this.persistence = persistence;
         saved.getRemnantsList()
-                .forEach(remnant -> add(remnant.getRecord(), Lists.transform(remnant.getKeysList(), Wire::span)));
+                .forEach(remnant -> add(
+                        remnant.getRecord(), Lists.transform(remnant.getKeysList(), Wire::span), remnant.getMoved()));
     }
 
     /** To be called before the replica changes, and before any of its rows are erased. */
     void keep(Replica replica, List<Span> keys) {
+        keep(replica, keys, false);
+    }
+
+    /** Likewise. */
+    void letLinger(Replica replica) {
+        keep(replica, List.of(replica.span()), true);
+    }
+
+    /** Whether the folder is the remnant of a replica that has moved away. */
+    public static boolean hasMoved(String name) {
+        return name.startsWith(MOVED);
+    }
+
+    private boolean lingers(Remnant remnant, Vigil vigil) {
+        return remnant.moved
+                && (services.loop().nanos() - remnant.sinceNanos
+                                < services.settings().nanos(Setting.RETENTION_MS)
+                        || !vigil.isOver());
+    }
+
+    private void keep(Replica replica, List<Span> keys, boolean moved) {
         replica.state().save(persistence.changes());
-        add(replica.record(), keys);
+        add(replica.record(), keys, moved);
         save();
     }
 
-    private void add(ReplicaRecord record, List<Span> keys) {
-        String name =
-                "remnant-" + record.getRange().getId() + "." + record.getRange().getGeneration();
-        byName.put(name, new Remnant(record, new SpanSet(keys)));
+    private void add(ReplicaRecord record, List<Span> keys, boolean moved) {
+        String name = (moved ? MOVED : "remnant-") + record.getRange().getId() + "."
+                + record.getRange().getGeneration();
+        byName.put(
+                name,
+                new Remnant(record, new SpanSet(keys), moved, services.loop().nanos()));
     }
 
     /** The next checkpoint erases the span's rows. */
@@ -72,9 +102,12 @@ public final class Remnants {
      * The keys of ranges that have elected a leader without this server, and most of whose voters are in touch. A range that
      * this server belongs to replaces the remnant by its snapshot.
      */
-    List<Span> wholeElsewhere(Predicate<Members> isInTouch) {
+    List<Span> wholeElsewhere(Predicate<Members> isInTouch, Vigil vigil) {
         List<Span> whole = new ArrayList<>();
         for (Remnant remnant : byName.values()) {
+            if (lingers(remnant, vigil)) {
+                continue;
+            }
             for (Span keys : remnant.keys.spans()) {
                 for (ClusterMap.Route route : services.map().routes(keys)) {
                     if (route.range().getGeneration()
@@ -95,6 +128,7 @@ public final class Remnants {
         byName.values()
                 .forEach(remnant -> all.addRemnantsBuilder()
                         .setRecord(remnant.record)
+                        .setMoved(remnant.moved)
                         .addAllKeys(Lists.transform(remnant.keys.spans(), Wire::of)));
         if (byName.isEmpty()) {
             persistence.changes().deleteRecord(SavedState.REMNANTS_RECORD);

@@ -8,7 +8,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.StatusRequest;
 
 /**
- * Keeps the ground that a server leads from forgetting notes, from its start until it has seen the whole cluster serve. The
+ * Keeps the ground that a server leads from forgetting notes, and its lingering {@link Remnants} from being erased, from its start until it has seen the whole cluster serve. The
  * start may be a restore from snapshots. A recovery then needs the notes and the rows that they keep, however late it is run.
  * That is given up once writes have left too many of them.
  */

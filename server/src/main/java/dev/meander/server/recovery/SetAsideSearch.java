@@ -12,6 +12,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.StepService;
+import dev.meander.server.range.Remnants;
 import dev.meander.server.range.SavedState;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
@@ -73,7 +74,8 @@ final class SetAsideSearch implements Disk.RowReader {
             SetAsideSearch search = new SetAsideSearch(names::contains, Wire.key(request.getKey()), Span.GROUND.end());
             SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
             Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
-            if (request.getSearch().getNodesList().contains(saved.node().getNode())) {
+            // Ground that has moved away is only for keys with no later copy. It may hold what has been dropped since.
+            if (request.getSearch().getNodesList().contains(saved.node().getNode()) && !Remnants.hasMoved(folder)) {
                 saved.replicas().forEach(search::addLog);
                 setAside.read(folder, new Span(search.from, Span.GROUND.end()), search, answer, _ -> answer.run());
             } else {
