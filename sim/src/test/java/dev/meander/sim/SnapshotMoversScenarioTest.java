@@ -253,10 +253,15 @@ class SnapshotMoversScenarioTest {
         // Until the replicas that were moved have left nothing behind.
         stage.world.runFor(40 * SECONDS);
         stage.place(Key.CONTROL, late);
-        stage.cluster
-                .ranges(Span.HOMES)
-                .forEach(home -> stage.place(Wire.span(home).start(), homesAreEarly ? early : late));
-        stage.world.runFor(2 * SECONDS);
+        List<Machine> homes = homesAreEarly ? early : late;
+        // A home may split, or finish an earlier move, meanwhile.
+        do {
+            stage.cluster
+                    .ranges(Span.HOMES)
+                    .forEach(home -> stage.place(Wire.span(home).start(), homes));
+            stage.world.runFor(2 * SECONDS);
+        } while (!stage.cluster.ranges(Span.HOMES).stream()
+                .allMatch(home -> homes.containsAll(stage.cluster.holders(home))));
     }
 
     /** By puts and by patches. */
