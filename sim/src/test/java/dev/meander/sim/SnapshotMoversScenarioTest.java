@@ -122,9 +122,15 @@ class SnapshotMoversScenarioTest {
         arrange(false);
         moveAll();
         stage.world.runFor(2 * SECONDS);
-        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        early.forEach(machine -> machine.stop(true));
         early.forEach(Machine::wipe);
-        stage.cluster.machines.forEach(Machine::start);
+        // One at a time, so that a peer vouches for each whichever ranges it shared with the others.
+        for (Machine machine : late) {
+            machine.stop(true);
+            machine.start();
+            stage.world.runFor(5 * SECONDS);
+        }
+        early.forEach(Machine::start);
         stage.world.runFor(120 * SECONDS);
         assertThat(stage.client
                         .readNow(Question.search(new Area.Circle(PARIS, 1)))
