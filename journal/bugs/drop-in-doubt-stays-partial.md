@@ -27,10 +27,10 @@ therefore ended all renewals, and such a drop stayed partial: 28 of 40 items wer
 - Only a first home that was itself revived stops renewing.
 - Each home keeps the highest stamp of the drops that it has forgotten. A drop above that is new to it, however old, and needs no renewal.
 - A home that still cannot tell, because it was revived too, makes a backdated cut: at the end of the copy that it came from, if that had not seen the drop, and otherwise at the drop's stamp.
-  Any cut that was lost was higher, so this deletes nothing that was put after the drop's end.
+  Any cut that was lost was higher, so this deletes nothing that was put after the drop's end. `recover` makes it before the home takes writes again: when the drop's next run made it, what was patched in between escaped.
 
-What is left: with both homes revived, an item that is patched between the loss and the backdated cut stays. Its row is newer than anything that the copies know, and so is that of an item which was put after a
-drop that had ended in the lost history. No row says when its item was created, so one of the two must be treated wrongly, and keeping an item is the lesser harm. A drop that began at cluster version 1 is backdated to its stamp.
+What is left: with both homes revived, an item stays if it was patched unknown to the copy that its home comes from. Its row is newer than anything that the copies know, and so is that of an item which was put after a
+drop that had ended in the lost history. No row says when its item was created, and keeping an item is the lesser harm. A fix is left to try: rows could keep the version of the put that made them. That costs 8 bytes a row and a new row format, on the ground too, since such a home is mended from there. A drop that began at cluster version 1 is backdated to its stamp.
 
 ## Cost
 
@@ -39,4 +39,4 @@ Cluster version 2. A drop in doubt may now delete an item as late as the outage 
 ## Test
 
 `DropScenarioTest.aDropReachesAHomeThatHasForgottenItsTimeAndCutsNoOtherTwice`, `HomeDropTest.aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce`, and the rule `drop-renewed` of `sim/mutate`.
-The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `aDropThatRevivedHomesHaveYetToHearOfTakesWhatIsPatchedAfterTheRecovery` is the expected failure of what is left.
+The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom` is the expected failure of what is left.

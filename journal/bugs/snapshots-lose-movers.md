@@ -25,14 +25,16 @@ A kept row must not undo a delete. So it is used only if the item's home lists i
 - Ground that served after the restore forgot the rows 30 s later, before an operator would have run `recover`. After a start, notes now stay until the whole cluster has been seen to serve.
 - As first landed, the rows had no limit. A model testing the fix moved items of 200 KB back and forth, so that 30 MB of items took 891 MB of disk, and `recover`, which rebuilds a range in memory, killed the last survivor.
   A range now keeps 32 MiB at most (`KeptRowsTest`). Each note has its row's size in spare bits, so all replicas count alike.
+- The first random test passed without the fix too, since some older copy nearly always had the item. With one range's disks copied last, it found a twin: a range that had moved from the later disks
+  to the earlier was on none. The ground of a replica that moves away now stays as a remnant for the retention time. A search for single items leaves those out, since it brought a dropped layer back from one.
 - Rows in the notes' pages would have counted against memory, and refused moves of large items.
 
-What is left: moves beyond that limit; snapshots that span more than `notes.retention-ms`; a range all of whose replicas moved from later copies to earlier ones; an item that moved while its layer was being dropped; and writes
+What is left: moves beyond that limit; snapshots that span more than `notes.retention-ms`; an item that moved while its layer was being dropped; and writes
 after the restore that fill a quarter of the room for notes before `recover` runs.
 
 ## Cost
 
-Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none but in a recovery. Each server asks for a status after its start.
+Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none but in a recovery. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start.
 
 ## Test
 
