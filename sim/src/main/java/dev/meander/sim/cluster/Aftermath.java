@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Once faults have stopped: everything must finish, every client must be served, and the history must be right. */
 public final class Aftermath {
     private static final long PATIENCE_SECONDS = 180;
+    private static final double LEAST_DEGREES = 1e-6;
 
     private final SimCluster cluster;
     private final World world;
@@ -76,8 +77,9 @@ public final class Aftermath {
                         .allMatch(machine -> machine.host().hasCaughtUp()));
 
         SimClient client = cluster.addClient(options -> options);
-        Set<Item> found = items(client, Question.search(new Area.Circle(new Point(0, 0), 21_000_000)));
-        Set<Item> exported = items(client, Question.export(List.of()));
+        Area globe = new Area.Circle(new Point(0, 0), 21_000_000);
+        Set<Item> found = search(client, globe, new Area.Box(-90, -180, 90, 180));
+        Set<Item> exported = items(client, client.readNow(Question.export(List.of())));
         if (!found.equals(exported)) {
             throw new Violation("homes agree with the ground", "a search gave " + found + ", an export " + exported);
         }
@@ -94,8 +96,29 @@ public final class Aftermath {
         disks.check();
     }
 
-    private Set<Item> items(SimClient client, Question question) {
-        SimClient.Result result = client.readNow(question);
+    /** Tiny pages may outlast a short retention. The area's bounds are then searched in halves, which must succeed. */
+    private Set<Item> search(SimClient client, Area area, Area.Box bounds) {
+        SimClient.Result result = client.readNow(Question.search(area));
+        double height = bounds.north() - bounds.south();
+        double width = bounds.east() - bounds.west();
+        if (!result.excused() || width < LEAST_DEGREES) {
+            return items(client, result);
+        }
+        double lat = bounds.south() + height / 2;
+        double lon = bounds.west() + width / 2;
+        List<Area.Box> halves = width > height
+                ? List.of(
+                        new Area.Box(bounds.south(), bounds.west(), bounds.north(), lon),
+                        new Area.Box(bounds.south(), lon, bounds.north(), bounds.east()))
+                : List.of(
+                        new Area.Box(bounds.south(), bounds.west(), lat, bounds.east()),
+                        new Area.Box(lat, bounds.west(), bounds.north(), bounds.east()));
+        return halves.stream()
+                .flatMap(half -> search(client, half, half).stream())
+                .collect(Collectors.toSet());
+    }
+
+    private Set<Item> items(SimClient client, SimClient.Result result) {
         served(client, result.error());
         // Items that expire may do so between two reads.
         return result.hits().stream()

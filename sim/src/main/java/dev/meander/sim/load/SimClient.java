@@ -299,10 +299,10 @@ public final class SimClient {
             world.trace(() -> "ends " + read + " " + error);
             running--;
             boolean isQuery = question.kind() != Read.Kind.GET && question.kind() != Read.Kind.EXPORT;
-            // Of the documented 85%, clocks that differ take a tenth, and a reply takes its time.
+            // Of the documented 85%, clocks that differ take a tenth, and one slow reply can take a third.
             boolean excused = isQuery
                     && String.valueOf(error).contains("for longer than")
-                    && world.now() - begin > retentionNanos * 0.75 - 150 * World.MILLIS;
+                    && world.now() - begin > retentionNanos / 2;
             if (error != null && !excused) {
                 failed(error);
             }
