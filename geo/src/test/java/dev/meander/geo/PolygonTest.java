@@ -29,7 +29,7 @@ class PolygonTest {
             if (random.nextBoolean()) {
                 Collections.reverse(outer);
             }
-            Polygon polygon = Polygon.decode(of(outer, lift(centre, hole)).encoded());
+            Polygon polygon = Polygon.decode(of(outer, lift(centre, hole)).encoded(), false);
             SpanSet covering = new SpanSet(polygon.covering());
             for (int i = 0; i < 100; i++) {
                 double[] flat = {random.nextDouble(-size, size), random.nextDouble(-size, size)};
@@ -155,7 +155,7 @@ class PolygonTest {
         }
         byte[] encoded = new Polygon(List.of(rings)).encoded();
         long began = System.nanoTime();
-        Polygon.decode(encoded);
+        Polygon.decode(encoded, true);
         long millis = (System.nanoTime() - began) / 1_000_000;
         KnownIssue.shows(
                 "ms to build", () -> assertThat(millis).as("ms to build").isLessThan(20));
@@ -181,7 +181,7 @@ class PolygonTest {
         byte[] whole = of(SQUARE).encoded();
         for (int length = 0; length < whole.length; length++) {
             byte[] cut = Arrays.copyOf(whole, length);
-            assertThatIllegalArgumentException().isThrownBy(() -> Polygon.decode(cut));
+            assertThatIllegalArgumentException().isThrownBy(() -> Polygon.decode(cut, true));
         }
     }
 

@@ -15,11 +15,13 @@ import dev.meander.wire.WireBox;
 
 /** Between an area and the fields of a query that describe it. */
 public final class Areas {
+    private record Encoded(ByteString rings, boolean joined) {}
+
     /** Checking and indexing a polygon costs more than most searches, and each page of an answer sends it again. */
-    private static final Cache<ByteString, Polygon> POLYGONS = CacheBuilder.newBuilder()
+    private static final Cache<Encoded, Polygon> POLYGONS = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(1 << 20)
-            .<ByteString, Polygon>weigher((bytes, polygon) -> 256 + bytes.size())
+            .<Encoded, Polygon>weigher((encoded, polygon) -> 256 + encoded.rings.size())
             .build();
 
     private Areas() {}
@@ -38,7 +40,9 @@ public final class Areas {
                     .setNorth(box.north())
                     .setEast(box.east()));
         }
-        return request.setPolygon(UnsafeByteOperations.unsafeWrap(((Polygon) area).encoded()));
+        Polygon polygon = (Polygon) area;
+        return request.setPolygon(UnsafeByteOperations.unsafeWrap(polygon.encoded()))
+                .setJoinCuts(polygon.isJoined());
     }
 
     /** Throws {@link IllegalArgumentException} if the request has no valid area. */
@@ -46,7 +50,7 @@ public final class Areas {
         WireBox box = request.getBox();
         Area shape = switch (request.getShapeCase()) {
             case BOX -> new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast());
-            case POLYGON -> polygon(request.getPolygon());
+            case POLYGON -> polygon(request.getPolygon(), request.getJoinCuts());
             case SHAPE_NOT_SET -> null;
         };
         if (shape != null && !request.hasRadiusM()) {
@@ -56,12 +60,12 @@ public final class Areas {
         return shape == null ? circle : new ClippedCircle(circle, shape);
     }
 
-    private static Polygon polygon(ByteString bytes) {
-        Polygon polygon = POLYGONS.getIfPresent(bytes);
+    private static Polygon polygon(ByteString bytes, boolean joined) {
+        Polygon polygon = POLYGONS.getIfPresent(new Encoded(bytes, joined));
         if (polygon == null) {
-            polygon = Polygon.decode(bytes.toByteArray());
+            polygon = Polygon.decode(bytes.toByteArray(), joined);
             // The request's own bytes would keep its whole frame.
-            POLYGONS.put(UnsafeByteOperations.unsafeWrap(polygon.encoded()), polygon);
+            POLYGONS.put(new Encoded(UnsafeByteOperations.unsafeWrap(polygon.encoded()), joined), polygon);
         }
         return polygon;
     }
