@@ -74,7 +74,7 @@ final class Admission {
     private int invited;
 
     private int finishedInTick;
-    /** How many it invites until the next tick, while it is prompt. */
+    /** How many it invites until the next tick. */
     private int spare = SHORT;
 
     /** Says whether a server has failed so lately that the writes which it held up may still be in the queues. */
@@ -159,14 +159,15 @@ final class Admission {
 
     /**
      * Whether a write that could wait, such as an expiry, should come now. A prompt queue invites about as many as it
-     * has been finishing, and fewer once it is halfway to being late. A late queue invites a few in each tick, and
-     * gives the credit for them, so that they neither cost a client's write its place nor keep the queue refusing.
+     * has been finishing. Once it is halfway to being late it invites half as many and a few more, which is just enough
+     * to undo clients' writes as fast as they come. A late queue gives the credit for them, so that they do not keep it
+     * refusing.
      */
     boolean invite() {
         if (state == State.PROMPT) {
             return ++invited <= spare;
         }
-        boolean invites = state != State.STUCK && invited < SHORT && credit >= 0;
+        boolean invites = state != State.STUCK && invited < spare && credit >= 0;
         invited += invites ? 1 : 0;
         credit += invites ? 1 : 0;
         return invites;

@@ -2,8 +2,10 @@ package dev.meander.server.home;
 
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Write;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -11,6 +13,8 @@ import java.util.Set;
  * other write, and the log decides whether the item is still due by then.
  */
 final class Expirer {
+    private record Due(ItemName name, HomeRow row) {}
+
     private final HomeLeader home;
     private final Set<ItemName> running = new HashSet<>();
 
@@ -41,8 +45,13 @@ final class Expirer {
             }
             return running.size() + due.size() < most;
         });
-        for (ItemName name : due) {
-            if (!home.ground.invite(name.groundKey(home.state.table().cell(name)))) {
+        List<Due> oldestFirst = due.stream()
+                .map(name -> new Due(name, home.state.table().get(name)))
+                .sorted(Comparator.comparingLong(item -> item.row.deadline()))
+                .toList();
+        for (Due item : oldestFirst) {
+            ItemName name = item.name;
+            if (!home.ground.invite(name.groundKey(item.row.cell()))) {
                 continue;
             }
             if (!home.log.invite()) {
