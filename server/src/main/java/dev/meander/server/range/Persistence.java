@@ -37,6 +37,9 @@ public final class Persistence implements ReplicaHost.Store {
     private static final Logger LOG = LoggerFactory.getLogger(Persistence.class);
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
 
+    /** An idle server saves its clock this often. */
+    private static final long CLOCK_STEP_MICROS = 1_000_000;
+
     private record Waiter(long number, Runnable task) {}
 
     private final Services services;
@@ -63,6 +66,7 @@ public final class Persistence implements ReplicaHost.Store {
     private boolean identityChanged = true;
     private List<Server> savedServers = List.of();
     private long savedMapPosition;
+    private long savedClock;
     private long checkpointNanos;
     private int checkpointsInFlight;
     private long bytesInFlight;
@@ -93,6 +97,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
         services.wallClock().saved.restore(saved.getTime());
+        services.clock().observe(saved.getClock());
         changes.setNumber(1);
     }
 
@@ -198,7 +203,7 @@ public final class Persistence implements ReplicaHost.Store {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
             rollback.addSightings(batch);
-            batch.setVersion(services.version().current());
+            batch.setVersion(services.version().current()).setClock(clockToSave());
             long logged = loggedBytes;
             disk.append(batch.build().toByteArray(), () -> {
                 syncedBytes = logged;
@@ -358,14 +363,22 @@ public final class Persistence implements ReplicaHost.Store {
         written.estimateLive(items, bytes);
     }
 
+    /** Clients' stamps follow the clock also while nothing is written, so versions alone do not tell a restart how far it got. */
+    private long clockToSave() {
+        return services.version().current() < 2 ? 0 : services.clock().now();
+    }
+
     private void saveNode() {
         SavedTime time = services.wallClock().saved;
         boolean timeChanged = time.takeChanged();
-        if (rollback.takeChanged() || identityChanged || timeChanged) {
+        long clock = clockToSave();
+        if (rollback.takeChanged() || identityChanged || timeChanged || clock - savedClock > CLOCK_STEP_MICROS) {
             identityChanged = false;
+            savedClock = clock;
             NodeRecord.Builder node = NodeRecord.newBuilder()
                     .setFormat(SavedState.FORMAT)
                     .setVersion(services.version().current())
+                    .setClock(clock)
                     .setNode(services.node())
                     .setCluster(cluster);
             if (time.memory().getTimeMs() != 0) {

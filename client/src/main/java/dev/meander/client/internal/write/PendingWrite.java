@@ -43,6 +43,9 @@ public final class PendingWrite {
     /** Its last attempt was refused as overloaded. */
     boolean overloaded;
 
+    /** Its last attempt was refused for its stamp. */
+    boolean misstamped;
+
     /** The server that has just turned it away, though it leads its home. */
     @Nullable
     Peer refusedBy;

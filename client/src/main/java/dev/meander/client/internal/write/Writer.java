@@ -217,6 +217,8 @@ public final class Writer implements Lanes.Owner {
         Peer leader = route == null ? null : lanes.search(route).next(route, now);
         if (pending.inDoubt) {
             order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, pending.refusal);
+        } else if (pending.misstamped) {
+            order.fail(pending, ErrorCode.UNAVAILABLE, pending.refusal);
         } else if (pending.overloaded || (pending.stamp == 0 && leader != null && leader.isFresh(now))) {
             order.fail(pending, ErrorCode.OVERLOADED, "the cluster had no room for the write within the timeout");
         } else {
@@ -237,6 +239,7 @@ public final class Writer implements Lanes.Owner {
         }
         Failure failure = result.getFailure();
         pending.overloaded = failure.getCode() == Failure.Code.OVERLOADED;
+        pending.misstamped = failure.getCode() == Failure.Code.STALE_STAMP;
         if (pending.tour == null || failure.getCode() == Failure.Code.UNAVAILABLE) {
             pending.refusal = failure.getMessage();
         }

@@ -1,0 +1,70 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VersionClockScenarioTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"500", "60000"})
+    void anItemInDoubtCanBeWrittenAfterAllServersRestart(String checkpointMs) {
+        Stage stage = new Stage(1, 3, Map.of("checkpoint.ms", checkpointMs));
+        stage.put(bike(0), stage.town.place());
+        restartUnderAWrite(stage, _ -> {});
+        stage.put(bike(0), stage.town.place());
+    }
+
+    @Test
+    void anItemInDoubtCanBeWrittenAfterAllDisksAreRestored() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        stage.world.runFor(2 * SECONDS);
+        Map<Machine, DiskImage> copies = new HashMap<>();
+        stage.cluster.machines.forEach(machine -> copies.put(machine, machine.drive.image.copy()));
+        restartUnderAWrite(stage, machine -> machine.restore(copies.get(machine)));
+
+        KnownIssue.shows("UNAVAILABLE: the write's stamp is ahead", () -> {
+            MeanderException error =
+                    stage.client.writeNow(Edit.put(bike(0), stage.town.place())).error();
+            assertThat(error == null ? null : error.code() + ": " + error.getMessage())
+                    .isNull();
+        });
+    }
+
+    /** The last version is 50 s old by then, and the wall clocks are further behind. */
+    private static void restartUnderAWrite(Stage stage, Consumer<Machine> whileDown) {
+        stage.world.runFor(50 * SECONDS);
+        // A client sends a write only to a server that it has just heard from.
+        var _ = stage.client.client.get(bike(0).layer(), bike(0).id());
+        stage.world.runFor(5 * MILLIS);
+        stage.cluster.machines.forEach(Machine::pause);
+        assertThat(stage.client
+                        .writeNow(Edit.put(bike(0), stage.town.place()))
+                        .error()
+                        .code())
+                .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+        for (Machine machine : stage.cluster.machines) {
+            machine.stop(true);
+            whileDown.accept(machine);
+            machine.computer.jumpWallClock(-3600 * SECONDS);
+        }
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+        stage.put(bike(1), stage.town.place());
+    }
+}
