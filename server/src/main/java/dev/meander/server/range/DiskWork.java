@@ -1,6 +1,7 @@
 package dev.meander.server.range;
 
 import java.util.LinkedHashSet;
+import java.util.function.BooleanSupplier;
 
 /** Says for how many ticks each kind of the disk's work, other than the log's, has been standing still. */
 final class DiskWork {
@@ -12,16 +13,27 @@ final class DiskWork {
 
     final Queue checkpoints = new Queue(true);
 
+    private final BooleanSupplier checkpointIsUrgent;
     private long ticks;
+
+    DiskWork(BooleanSupplier checkpointIsUrgent) {
+        this.checkpointIsUrgent = checkpointIsUrgent;
+    }
 
     void tick() {
         ticks++;
+    }
+
+    /** The wait for a checkpoint without which writes will soon stop, or 0. */
+    long urgentCheckpointTicks() {
+        return checkpointIsUrgent.getAsBoolean() ? checkpoints.waitedTicks() : 0;
     }
 
     final class Queue {
         private final boolean inTurns;
         private final LinkedHashSet<Job> jobs = new LinkedHashSet<>();
         private long endedTick;
+        private long lastTicks;
 
         private Queue(boolean inTurns) {
             this.inTurns = inTurns;
@@ -37,11 +49,17 @@ final class DiskWork {
             return jobs.isEmpty() ? 0 : ticks - Math.max(jobs.getFirst().beganTick, inTurns ? endedTick : 0);
         }
 
+        /** What {@link #waitedTicks} had come to when the last job ended. */
+        long lastTicks() {
+            return lastTicks;
+        }
+
         final class Job {
             private final long beganTick = ticks;
 
             /** Whether it has succeeded or failed. */
             void end() {
+                lastTicks = waitedTicks();
                 jobs.remove(this);
                 endedTick = ticks;
             }

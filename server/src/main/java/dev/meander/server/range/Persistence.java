@@ -49,7 +49,7 @@ public final class Persistence implements ReplicaHost.Store {
 
     private final Disk disk;
     private final Heap heap;
-    final DiskWork work = new DiskWork();
+    final DiskWork work = new DiskWork(this::isCheckpointUrgent);
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
 
@@ -158,6 +158,12 @@ public final class Persistence implements ReplicaHost.Store {
     @Override
     public boolean isBacklogged() {
         return changes.bytes() + bytesInFlight > heap.changedRows();
+    }
+
+    /** Half of the room that only a checkpoint frees is taken. Once all is, nothing more is applied or logged. */
+    private boolean isCheckpointUrgent() {
+        return changes.bytes() + bytesInFlight > heap.changedRows() / 2
+                || loggedBytes - retiredBytes > heap.unretiredLog() / 2;
     }
 
     /** While true, no entries are to be logged: more would not fit in memory, now or at the next start. */

@@ -62,7 +62,7 @@ final class Syncs {
     }
 
     boolean isSlow() {
-        return 4 * Math.max(longestWaitTicks(), lastTicks) >= stuckTicks;
+        return 4 * Math.max(longestWaitTicks(), lastTicks) >= stuckTicks || work.checkpoints.lastTicks() >= stuckTicks;
     }
 
     boolean isStuck() {
@@ -78,9 +78,9 @@ final class Syncs {
         return Math.max(shortWorkTicks(), longWorkTicks()) >= (long) HANG_IN_STUCK * stuckTicks;
     }
 
-    /** Long work makes the disk stuck only once it hangs. */
+    /** Long work makes the disk stuck only once it hangs, unless writes are about to wait for it. */
     private long longestWaitTicks() {
-        return Math.max(shortWorkTicks(), longWorkTicks() / HANG_IN_STUCK);
+        return Math.max(Math.max(shortWorkTicks(), work.urgentCheckpointTicks()), longWorkTicks() / HANG_IN_STUCK);
     }
 
     private long shortWorkTicks() {

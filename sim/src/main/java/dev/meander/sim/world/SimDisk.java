@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -25,6 +26,8 @@ public final class SimDisk implements Disk {
         public long syncNanos = MILLIS / 2;
         /** Added to the time that reading a span takes. */
         public long readNanos;
+        /** No checkpoint is written while this is set, though the log is. */
+        public boolean checkpointsHang;
         /** How many rows make a block. */
         public int blockRows = 3;
 
@@ -59,9 +62,11 @@ public final class SimDisk implements Disk {
 
         private final Queue<Write> waiting = new ArrayDeque<>();
         private final int slowness;
+        private final BooleanSupplier hangs;
 
-        Writer(int slowness) {
+        Writer(int slowness, BooleanSupplier hangs) {
             this.slowness = slowness;
+            this.hangs = hangs;
         }
 
         void add(Runnable effect, Runnable callback) {
@@ -79,7 +84,7 @@ public final class SimDisk implements Disk {
                 if (!loop.alive() || failed) {
                     return;
                 }
-                for (int i = 0; i < group && drive.full == 0; i++) {
+                for (int i = 0; i < group && drive.full == 0 && !hangs.getAsBoolean(); i++) {
                     Write write = waiting.remove();
                     write.effect.run();
                     loop.at(world.now(), write.callback);
@@ -102,8 +107,8 @@ public final class SimDisk implements Disk {
     private final World world;
     private final Drive drive;
     private final DiskImage image;
-    private final Writer log = new Writer(1);
-    private final Writer checkpoints = new Writer(4);
+    private final Writer log = new Writer(1, () -> false);
+    private final Writer checkpoints;
     private final Queue<Changes> unwritten = new ArrayDeque<>();
     private long appended;
     private long synced;
@@ -115,6 +120,7 @@ public final class SimDisk implements Disk {
         this.loop = loop;
         this.world = loop.computer.world;
         this.drive = drive;
+        this.checkpoints = new Writer(4, () -> drive.checkpointsHang);
         this.image = drive.image;
         this.appended = image.lastBatch;
         this.synced = image.lastBatch;

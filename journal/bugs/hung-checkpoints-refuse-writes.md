@@ -1,0 +1,26 @@
+# A leader whose checkpoints hung refused writes, beside two sound replicas
+
+## Found by
+
+A model testing the core under faults.
+
+## How it showed
+
+Three servers with heaps of 400 MB took puts at 10 MB/s. One leader's checkpoints hung while its log still synced. Hundreds to thousands of writes failed, and others waited up to 10 s.
+
+## Cause
+
+A checkpoint may take long, so its wait counted a fifth towards a handover, which came after 10 s. But applying stops once changed rows fill their share of the heap, here after under 3 s.
+
+## Fix
+
+The wait counts in full once changed rows, or the log behind the checkpoint, take half of their room. So the server hands over after 2 s, like one whose log hangs, and as a rule before it has to stop.
+A server whose last checkpoint took 2 s says that its disk is slow, so that servers which are all behind do not pass ranges round.
+
+## Cost
+
+Under heavy writes, a checkpoint of over 2 s moves leaders to peers with quick disks. A load that fills the whole room in under 2 s can still be refused until the handover.
+
+## Test
+
+`HungCheckpointScenarioTest`.
