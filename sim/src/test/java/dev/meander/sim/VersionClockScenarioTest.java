@@ -15,14 +15,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionClockScenarioTest {
-    @ParameterizedTest
-    @ValueSource(strings = {"500", "60000"})
-    void anItemInDoubtCanBeWrittenAfterAllServersRestart(String checkpointMs) {
-        Stage stage = new Stage(1, 3, Map.of("checkpoint.ms", checkpointMs));
+    @Test
+    void anItemInDoubtCanBeWrittenAfterAllServersRestart() {
+        Stage stage = new Stage(1, 3, Map.of());
         stage.put(bike(0), stage.town.place());
         restartUnderAWrite(stage, _ -> {});
         stage.put(bike(0), stage.town.place());

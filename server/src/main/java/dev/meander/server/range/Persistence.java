@@ -209,7 +209,7 @@ public final class Persistence implements ReplicaHost.Store {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
             rollback.addSightings(batch);
-            batch.setVersion(services.version().current()).setClock(clockToSave());
+            batch.setVersion(services.version().current());
             long logged = loggedBytes;
             disk.append(batch.build().toByteArray(), () -> {
                 syncedBytes = logged;

@@ -46,7 +46,6 @@ public record SavedState(
         Map<Long, List<RaftState>> logged = new HashMap<>();
         DiskHistory history = DiskHistory.getDefaultInstance();
         int version = 0;
-        long clock = 0;
         List<NodeRecord.Sighting> sightings = new ArrayList<>();
         List<DiskProgress> hearsay = new ArrayList<>();
         for (byte[] bytes : recovered.batches()) {
@@ -54,7 +53,6 @@ public record SavedState(
             sightings.addAll(batch.getSightingsList());
             hearsay.addAll(batch.getHearsayList());
             version = Math.max(version, batch.getVersion());
-            clock = Math.max(clock, batch.getClock());
             history = batch.hasHistory() ? batch.getHistory() : history;
             for (LogBatch.Record record : batch.getRecordsList()) {
                 logged.computeIfAbsent(record.getRange(), range -> new ArrayList<>())
@@ -109,7 +107,6 @@ public record SavedState(
         }
         node = node.toBuilder().setVersion(Math.max(version, node.getVersion())).build();
         node = node.toBuilder()
-                .setClock(Math.max(clock, node.getClock()))
                 .addAllSightings(sightings)
                 .addAllHearsay(hearsay)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
