@@ -505,7 +505,9 @@ public final class HomeState implements RangeState {
             mend.getCutsList().forEach(step -> take(step, changes));
             cuts.setBack(mend.getMark());
         }
-        rows.changedBefore(nextVersion(mend.getMark()));
+        // A revived home may lag, and its mark says which items it knew. So that must stay until the last mend.
+        boolean comparing = mend.getSetBack() && mend.getMark() == 0;
+        rows.changedBefore(comparing ? highestVersion + 1 : nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
     }
 

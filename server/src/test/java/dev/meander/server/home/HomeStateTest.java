@@ -10,6 +10,7 @@ import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
+import dev.meander.wire.HomeMend;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
@@ -41,6 +42,21 @@ class HomeStateTest {
         home.apply(Command.newBuilder().setForget(version).build(), new Changes());
 
         assertThat(run(write(1, 100), 5).getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+    }
+
+    /** An item that the home lacks counts as deleted if its version is up to the mark. */
+    @Test
+    void aRevivedHomeKeepsItsMarkUntilTheLastMend() {
+        long version = run(write(1, 100), 5).getVersion();
+        HomeMend.Builder mend = HomeMend.newBuilder().setSetBack(true);
+        apply(HomeBatch.newBuilder().setMend(mend));
+        apply(HomeBatch.newBuilder()
+                .setMend(mend.addRows(
+                        Place.newBuilder().setName(BIKE.toWire()).setCell(6).setVersion(version))));
+        assertThat(home.meta().getMark()).isEqualTo(version);
+
+        apply(HomeBatch.newBuilder().setMend(mend.clearRows().setMark(version)));
+        assertThat(home.meta().getMark()).isGreaterThan(version);
     }
 
     @Test
