@@ -16,10 +16,13 @@ The search for lists inside a list looked into the elements that were objects, a
 
 Such an element is kept with the nested members, and is searched as they are.
 
+The same tester suspected a twin, which a test confirmed: a list whose first 1,000 elements had no position was passed over, items and all. It is now read to its end, and
+keeps only the lines of such elements, to report them if an item follows.
+
 ## Cost
 
-An array in a list without items is read twice.
+A list without items is parsed rather than skipped, at 8 bytes for each element.
 
 ## Test
 
-`ExactImportTest.listsOfItemsAreFoundAsElementsOfLists`, which failed before.
+`ExactImportTest.listsOfItemsAreFoundAsElementsOfLists` and `aListWhoseFirstItemComesLateIsNotPassedOver`, which failed before.

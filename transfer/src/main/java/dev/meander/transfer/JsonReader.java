@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -38,7 +39,7 @@ final class JsonReader {
     static final String RECORD_SEPARATOR = "\u001e";
 
     private static final int MAX_SHAPES = 1000;
-    /** An array that starts with this many elements without a position is no list of items. */
+    /** So many elements without a position are held, until their array turns out to have an item. */
     private static final int MAX_UNPLACED = 1000;
 
     private final Rows rows;
@@ -209,24 +210,22 @@ final class JsonReader {
             return true;
         }
         List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
+        LongStream.Builder unplacedLines = LongStream.builder();
         boolean inner = false;
         while (json.nextToken() != JsonToken.END_ARRAY) {
             if (held.size() == MAX_UNPLACED) {
                 inner |= findNestedLists(held, path);
-                if (inner) {
-                    held.clear();
-                } else {
-                    do {
-                        json.skipChildren();
-                    } while (json.nextToken() != JsonToken.END_ARRAY);
-                    return false;
+                if (!inner) {
+                    held.forEach(element -> unplacedLines.add(element.getKey()));
                 }
+                held.clear();
             }
             JsonRecord record = new JsonRecord();
             held.add(Map.entry(line.getAsLong(), record));
             readObject(json, record, false, line);
             if (isItem(record)) {
                 rows.note(path, () -> "items are taken from the list " + Columns.quote(path));
+                unplacedLines.build().forEach(unplaced -> rows.reject(unplaced, "it has no id and position"));
                 held.forEach(element -> accept(element.getKey(), element.getValue()));
                 readItems(json, line);
                 return true;

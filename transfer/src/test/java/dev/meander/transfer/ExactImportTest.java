@@ -122,6 +122,16 @@ class ExactImportTest {
     }
 
     @Test
+    void aListWhoseFirstItemComesLateIsNotPassedOver() {
+        Reading reading = read(
+                "a.json",
+                "{`depots`:[{`id`:`a`,`lat`:1,`lon`:2}],`bikes`:[" + "{`id`:`x`},".repeat(2500)
+                        + "{`id`:`b`,`lat`:3,`lon`:4}]}");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a", "b");
+        assertThat(reading.bad).hasSize(2500);
+    }
+
+    @Test
     void theListsOfABadItemAreNotItems() {
         Reading reading = read(
                 "a.json", "{`bikes`:[{`id`:`a`,`history`:[{`id`:`h`,`lat`:1,`lon`:2}]},{`id`:`b`,`lat`:3,`lon`:4}]}");
