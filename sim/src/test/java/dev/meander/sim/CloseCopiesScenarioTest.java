@@ -13,6 +13,7 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,15 +36,25 @@ class CloseCopiesScenarioTest {
     @ParameterizedTest
     @CsvSource({"1, 6, home", "2, 6, ground", "3, 15, home", "4, 15, ground"})
     void anItemIsAtOnePlaceAfterItsNextMove(long seed, int servers, String earlier) {
-        separateHomeFromGround(seed, servers);
-        restoreToBefore(holders(earlier), () -> stage.put(bike(0), SECOND));
-
-        stage.put(bike(0), THIRD);
-        assertThat(List.of(itemsAt(FIRST), itemsAt(SECOND), itemsAt(THIRD))).containsExactly(0, 0, 1);
+        stage = new Stage(seed, servers, Map.of());
+        assertThat(placesAfterTheNextMove(earlier)).containsExactly(0, 0, 1);
     }
 
-    private void separateHomeFromGround(long seed, int servers) {
-        stage = new Stage(seed, servers, Map.of());
+    @Test
+    void anItemIsAtOnePlaceUnderClusterVersionOne() {
+        stage = Stage.atVersion(1, 1, 6, Map.of());
+        List<Integer> places = placesAfterTheNextMove("ground");
+        KnownIssue.shows("places", () -> assertThat(places).as("places").containsExactly(0, 0, 1));
+    }
+
+    private List<Integer> placesAfterTheNextMove(String earlier) {
+        separateHomeFromGround();
+        restoreToBefore(holders(earlier), () -> stage.put(bike(0), SECOND));
+        stage.put(bike(0), THIRD);
+        return List.of(itemsAt(FIRST), itemsAt(SECOND), itemsAt(THIRD));
+    }
+
+    private void separateHomeFromGround() {
         stage.put(bike(0), FIRST);
         List<Machine> home = holders("home");
         stage.place(
@@ -93,7 +105,8 @@ class CloseCopiesScenarioTest {
     @ParameterizedTest
     @CsvSource({"1, 6, home", "2, 6, ground", "3, 15, home", "4, 15, ground"})
     void homesAndGroundAgreeOnADroppedItem(long seed, int servers, String earlier) {
-        separateHomeFromGround(seed, servers);
+        stage = new Stage(seed, servers, Map.of());
+        separateHomeFromGround();
         List<Machine> home = holders("home");
         stage.cluster
                 .ranges(Span.HOMES)
