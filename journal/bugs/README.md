@@ -6,15 +6,19 @@ labelled them all. Those that are still open are among the README's [known issue
 - [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
+- [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
+- [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
+- [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
+- [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
@@ -29,8 +33,12 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Beyond memory, a page read everything before its cursor](cold-page-reads-all-before-it.md)
 - [`--cluster DIR` ran on whichever cluster had its ports](command-runs-on-other-local-cluster.md)
 - [Servers on copies of a cluster's folders had the originals' sound disks given up](copied-folders-condemn-their-originals.md)
+- [Copies of a cluster's folders pass for its servers after a move](copies-pass-for-a-move.md)
 - [Credentials were empty after a loss of power](credentials-not-synced.md)
 - [A `crs` inside a geometry was ignored](crs-in-geometry-ignored.md)
+- [A server that was cut from the control range's leader alone counted as down](cut-from-control-counts-as-down.md)
+- [Servers that were only cut off went on serving after `recover` had given them up](cut-off-servers-go-on-after-recover.md)
+- [A client and a server of different releases built different shapes from one polygon](cut-polygon-differs-between-releases.md)
 - [Shapes that were cut at the antimeridian were refused](cut-polygon-refused.md)
 - [Dead servers that held nothing stopped all expiry](dead-servers-stop-expiry.md)
 - [A write in doubt left later writes in doubt, long after they should have been refused](doubt-spreads-to-later-writes.md)
@@ -38,6 +46,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A drop in doubt stayed partial for good](drop-in-doubt-stays-partial.md)
 - [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
 - [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
+- [On slow disks expiry fell ever further behind](expiry-starves-on-slow-disks.md)
 - [`export /dev/stdout >> file` replaced the file](export-to-dev-stdout-replaces-file.md)
 - [A batch whose writes all failed counted as `ok`](failed-batches-count-ok.md)
 - [After a change of the control range's leader, `status` advised `recover`](false-no-majority.md)
@@ -48,10 +57,13 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`get` never caught an item that was patched faster than a round trip](get-never-catches-mover.md)
 - [A cluster that had grown from one server was healthy with one replica](grown-cluster-healthy-with-one-replica.md)
 - [A gzip file ended silently at a damaged member](gzip-ends-at-damaged-member.md)
+- [A leader whose checkpoints hung refused writes, beside two sound replicas](hung-checkpoints-refuse-writes.md)
 - [A leader whose disk stopped answering reads kept its ranges, and their writes failed for good](hung-reads-stall-writes.md)
 - [64 idle connections locked a server's probes out](idle-connections-locked-probes-out.md)
 - [An import dropped cells and lists, and took west for east](import-drops-cells.md)
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
+- [An import left out the items in a list of lists](import-skips-list-of-lists.md)
+- [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
@@ -63,6 +75,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Many small layers ran a server out of memory](many-layers-exhaust-the-heap.md)
 - [Ground that failed every call was amber, and "choosing a leader"](map-amber-without-majority.md)
 - [When many items fell due at once, expiry crawled and clients were refused](mass-expiry-crawls.md)
+- [`recover` could take a new item for one that was deleted](mending-raises-a-homes-mark.md)
 - [Under a locale that is not installed, two ids became one](missing-locale-merges-ids.md)
 - [One batch of moving patches ran all servers out of memory, and again after each restart](moving-patches-exhaust-the-heap.md)
 - [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
@@ -70,11 +83,14 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Notes could outgrow memory, and then moves ended in doubt](notes-outgrow-memory.md)
 - [A drop that had timed out deleted items that were put after its repeat had succeeded](old-drop-deletes-reloaded-layer.md)
 - [`recover` took an old home for a damaged one, and brought deleted items back](old-home-undoes-deletes.md)
+- [The `recover` of 0.3.0 gave up a running server of an upgraded cluster](old-recover-gives-up-a-survivor.md)
 - [A quoted TSV cell was cut to its first line](old-tsv-export-cut.md)
 - [One server's wrong clock took the time from a backup's items, and added it to new ones](one-wrong-clock-changes-time-left.md)
+- [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [An HTTP put lost the fields after the 33rd member](put-drops-late-fields.md)
 - [A client throttled quiet ground along with a crowd](quiet-ground-throttled-with-crowd.md)
+- [Without follower reads, one broken link from a client failed a range's searches](reads-took-no-detour.md)
 - [An empty disk was ready before it had any range](ready-before-refill.md)
 - [`recover` cannot name a write, or keep a delete, of which no disk has a trace](recover-cannot-know-what-no-disk-holds.md)
 - [`recover` let a server join whose build was too old, and stopped when that did](recover-enlists-too-old-a-build.md)
@@ -82,8 +98,12 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` gave up a server that ran, and that only the command could not use](recover-gives-up-a-running-server.md)
 - [`recover` gave up a survivor that failed while it ran](recover-gives-up-a-survivor.md)
 - [`recover` ignored the last copy, on a disk that it had given up before](recover-ignores-a-given-up-disk.md)
+- [`recover` never ended if an empty server ran the last release](recover-loops-on-an-old-spare.md)
+- [`recover --accept-loss` lost more than the look before it had shown](recover-loses-more-than-it-showed.md)
 - [One bad block made `recover` take most of the ground from an old copy](recover-prefers-an-old-copy-to-a-damaged-one.md)
 - [`recover` ran out of memory on long ids, while it held every home](recover-runs-out-of-memory.md)
+- [`recover` stops at a range that loses its majority just after the first survey](recover-stops-amid-a-move.md)
+- [Items expired early after `recover` founded the control range again](recovery-forgets-clock-lead.md)
 - [A restart lifted a recovery's fence, and the next run discarded the writes since](restart-lifts-a-recovery-fence.md)
 - [A restore said "complete" without half of the items that never expire](restore-complete-with-items-missing.md)
 - [A restore set back writes that had been acknowledged](restore-overwrites-acknowledged-writes.md)
@@ -92,11 +112,16 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A search chased a fast-moving item without end](search-chases-without-end.md)
 - [Shares of two backups passed as one](shares-of-two-backups-pass-as-one.md)
 - [With a low rate and large pieces, an empty server was never filled](slow-copies-never-end.md)
+- [A restore from snapshots lost items that were saved before any of them](snapshots-lose-movers.md)
 - [A loss of power during a start destroyed synced groups of the log](start-tears-synced-groups.md)
+- [A status timed out now and then while two of three servers were silent](status-met-silent-servers-twice.md)
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
+- [An answer was stale when the client's and the server's clocks both stopped](two-stopped-clocks-stale-answer.md)
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
 - [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)
 - [`upgrade` counted a report that was made before it was asked for](upgrade-counts-a-stale-report.md)
+- [A `drain` that was still waiting undid `drain --cancel`](waiting-drain-undoes-its-cancel.md)
+- [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)
