@@ -15,23 +15,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Users have folders like this. If it stops opening, change the code and never the archive. */
 class FormatTwoTest {
-    private static final String ARCHIVE = "format-2-0.3.0.zip";
     private static final Search EVERYWHERE = Search.circle(0, 0, 21_000_000);
 
-    @Test
-    void aFolderThatWasKilledMidWriteOpensWithItsFieldsDeadlinesAndDrops(@TempDir Path dir) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"format-2-0.3.0.zip", "format-2-0.4.0.zip"})
+    void aFolderThatWasKilledMidWriteOpensWithItsFieldsDeadlinesAndDrops(String archive, @TempDir Path dir)
+            throws IOException {
         LocalCluster cluster = LocalCluster.create(dir, 1, Map.of());
-        List<Item> items = FormatOneTest.unpack(ARCHIVE, 2, cluster);
+        List<Item> items = FormatOneTest.unpack(archive, 2, cluster);
         try {
             cluster.start();
             try (MeanderClient client = cluster.connect()) {
-                assertLastWritesAreWholeOrAbsent(client);
+                assertLastWritesAreWholeOrAbsent(client, archive);
                 assertDeadlinesHold(client);
                 assertThat(client.layers().keySet()).doesNotContainAnyElementsOf(SampleFolder.DROPPED);
                 assertThat(client.search(EVERYWHERE.where("ok=true")).items())
@@ -48,9 +50,9 @@ class FormatTwoTest {
         }
     }
 
-    private static void assertLastWritesAreWholeOrAbsent(MeanderClient client) throws IOException {
+    private static void assertLastWritesAreWholeOrAbsent(MeanderClient client, String archive) throws IOException {
         String[] acknowledged;
-        try (FileSystem zip = FileSystems.newFileSystem(FormatOneTest.ARCHIVES.resolve(ARCHIVE))) {
+        try (FileSystem zip = FileSystems.newFileSystem(FormatOneTest.ARCHIVES.resolve(archive))) {
             acknowledged = new JsonMapper().readValue(Files.readAllBytes(zip.getPath("busy.json")), String[].class);
         }
         List<Item> exported = new ArrayList<>();
