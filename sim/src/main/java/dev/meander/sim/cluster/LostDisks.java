@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.SavedState;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.DiskState;
@@ -60,12 +61,24 @@ public final class LostDisks {
                 .collect(toSet());
         for (RangeDescriptor range : cluster.ranges(Span.ALL)) {
             if (!isLed(cluster, range)
+                    && !lacksQuorum(cluster, range, confirmed)
                     && Stream.concat(Stream.of(range.getMembers()), loggedMembers(cluster, range::equals))
                             .noneMatch(members -> isStuck(cluster, members, confirmed))) {
                 throw new Violation(
                         "liveness", "range " + range.getId() + " has its majority, but no leader" + cluster.describe());
             }
         }
+    }
+
+    /** With most of a larger cluster's holders lost, a range needs all its voters. */
+    private static boolean lacksQuorum(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
+        Set<Long> holders = cluster.everKnown().routes(Span.ALL).stream()
+                .flatMap(route -> route.range().getMembers().getVotersList().stream())
+                .map(Ids::nodeOf)
+                .collect(toSet());
+        long left = holders.stream().filter(usable::contains).count();
+        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left)
+                && !range.getMembers().getVotersList().stream().map(Ids::nodeOf).allMatch(usable::contains);
     }
 
     private static boolean isLed(SimCluster cluster, RangeDescriptor range) {
