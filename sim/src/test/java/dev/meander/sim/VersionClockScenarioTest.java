@@ -33,7 +33,18 @@ class VersionClockScenarioTest {
         Map<Machine, DiskImage> copies = new HashMap<>();
         stage.cluster.machines.forEach(machine -> copies.put(machine, machine.drive.image.copy()));
         restartUnderAWrite(stage, machine -> machine.restore(copies.get(machine)));
+        showThatTheItemIsRefused(stage);
+    }
 
+    @Test
+    void anItemInDoubtCanBeWrittenAfterARestartWithRareCheckpoints() {
+        Stage stage = new Stage(1, 3, Map.of("checkpoint.ms", "60000"));
+        stage.put(bike(0), stage.town.place());
+        restartUnderAWrite(stage, _ -> {});
+        showThatTheItemIsRefused(stage);
+    }
+
+    private static void showThatTheItemIsRefused(Stage stage) {
         KnownIssue.shows("UNAVAILABLE: the write's stamp is ahead", () -> {
             MeanderException error =
                     stage.client.writeNow(Edit.put(bike(0), stage.town.place())).error();
