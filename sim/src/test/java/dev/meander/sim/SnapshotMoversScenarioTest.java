@@ -116,6 +116,26 @@ class SnapshotMoversScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    @Test
+    void groundThatLingersInAFolderThatIsSetAsideIsACopy() {
+        arrange(false);
+        var before = everything();
+        stage.place(Stage.key(bike(0), PARIS), early);
+        stage.world.runFor(5 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.network.setCensor(message -> message);
+        early.forEach(Machine::wipe);
+        for (Machine machine : late) {
+            machine.drive.setAside();
+            machine.expectRebuild();
+        }
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+
+        new Operator(stage.cluster).recover();
+        assertThat(everything()).isEqualTo(before);
+    }
+
     /** All servers restart, Sydney's with empty disks. Paris serves on while the operator takes some minutes. */
     @Test
     void groundThatServesKeepsTheRowsUntilTheRecovery() {
@@ -261,7 +281,9 @@ class SnapshotMoversScenarioTest {
         stage.place(Key.CONTROL, late);
         List<Machine> homes = homesAreEarly ? early : late;
         // A home may split, or finish an earlier move, meanwhile.
+        int rounds = 0;
         do {
+            assertThat(++rounds).as("rounds of placing the homes").isLessThan(100);
             stage.cluster
                     .ranges(Span.HOMES)
                     .forEach(home -> stage.place(Wire.span(home).start(), homes));

@@ -34,6 +34,7 @@ import java.util.function.Predicate;
  */
 public final class Remnants {
     private static final String MOVED = "moved-";
+    private static final String OTHER = "remnant-";
 
     private record Remnant(ReplicaRecord record, SpanSet keys, boolean moved, long sinceNanos) {}
 
@@ -68,6 +69,15 @@ public final class Remnants {
         return name.startsWith(MOVED);
     }
 
+    public static boolean isName(String folder) {
+        return hasMoved(folder) || folder.startsWith(OTHER);
+    }
+
+    public static String nameOf(ReplicaRecord record, boolean moved) {
+        return (moved ? MOVED : OTHER) + record.getRange().getId() + "."
+                + record.getRange().getGeneration();
+    }
+
     private boolean lingers(Remnant remnant, Vigil vigil) {
         return remnant.moved
                 && (services.loop().nanos() - remnant.sinceNanos
@@ -82,10 +92,8 @@ public final class Remnants {
     }
 
     private void add(ReplicaRecord record, List<Span> keys, boolean moved) {
-        String name = (moved ? MOVED : "remnant-") + record.getRange().getId() + "."
-                + record.getRange().getGeneration();
         byName.put(
-                name,
+                nameOf(record, moved),
                 new Remnant(record, new SpanSet(keys), moved, services.loop().nanos()));
     }
 
@@ -141,19 +149,20 @@ public final class Remnants {
 
     /** Each as a folder of this server that has just one replica. */
     public SortedMap<String, Disk.Recovered> asFolders() {
-        byte[] node = NodeRecord.newBuilder()
+        NodeRecord node = NodeRecord.newBuilder()
                 .setFormat(SavedState.FORMAT)
                 .setNode(services.node())
                 .setCluster(persistence.cluster())
-                .build()
-                .toByteArray();
+                .build();
         SortedMap<String, Disk.Recovered> folders = new TreeMap<>();
-        byName.forEach((name, remnant) -> {
-            Map<Long, byte[]> records = Map.of(
-                    SavedState.NODE_RECORD, node, remnant.record.getRange().getId(), remnant.record.toByteArray());
-            folders.put(name, new Disk.Recovered(new TreeMap<>(records), List.of(), false));
-        });
+        byName.forEach((name, remnant) -> folders.put(name, asFolder(node, remnant.record)));
         return folders;
+    }
+
+    public static Disk.Recovered asFolder(NodeRecord node, ReplicaRecord replica) {
+        Map<Long, byte[]> records = Map.of(
+                SavedState.NODE_RECORD, node.toByteArray(), replica.getRange().getId(), replica.toByteArray());
+        return new Disk.Recovered(new TreeMap<>(records), List.of(), false);
     }
 
     public boolean has(String name) {
@@ -163,7 +172,18 @@ public final class Remnants {
     /** Gives the reader the remnant's rows in the span, and tells it that it has skipped all other keys. */
     public void read(String name, Span span, Disk.RowReader reader, Runnable done) {
         SpanSet skipped = new SpanSet(List.of(span));
-        Disk.RowReader own = new Disk.RowReader() {
+        persistence.checkpointSoon(() -> {
+            Remnant remnant = byName.get(name);
+            if (remnant != null) {
+                remnant.keys.spans().forEach(skipped::remove);
+            }
+            disk.read(span, skipping(skipped, reader), _ -> done.run(), done);
+        });
+    }
+
+    /** Passes on the rows at all other keys. */
+    public static Disk.RowReader skipping(SpanSet skipped, Disk.RowReader reader) {
+        return new Disk.RowReader() {
             @Override
             public void row(Key key, byte[] rowName, byte[] value) {
                 if (!skipped.contains(key)) {
@@ -187,12 +207,5 @@ public final class Remnants {
                 reader.end();
             }
         };
-        persistence.checkpointSoon(() -> {
-            Remnant remnant = byName.get(name);
-            if (remnant != null) {
-                remnant.keys.spans().forEach(skipped::remove);
-            }
-            disk.read(span, own, _ -> done.run(), done);
-        });
     }
 }

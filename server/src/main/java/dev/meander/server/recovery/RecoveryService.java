@@ -58,7 +58,7 @@ public final class RecoveryService {
         this.services = services;
         this.host = host;
         this.replicas = replicas;
-        this.setAside = new WithRemnants(setAside, replicas.remnants());
+        this.setAside = new WithRemnants(setAside, replicas.remnants(), this::parse);
         this.surveyor = new Surveyor(services, host, replicas, this.setAside);
         this.fences = new Fences(services, replicas);
         this.leaders = new LeaderRequests(services, host, replicas);
