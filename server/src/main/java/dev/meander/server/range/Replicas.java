@@ -108,7 +108,8 @@ public final class Replicas {
                 batcher,
                 syncs,
                 logRoom,
-                new Vigil(services, table),
+                new Vigil(
+                        services, () -> table.overlapping(Span.GROUND).stream().map(Replica::state)),
                 scheduler,
                 persistence,
                 residency,

@@ -1,11 +1,12 @@
 package dev.meander.server.range;
 
-import dev.meander.geo.Span;
 import dev.meander.server.base.Services;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.StatusRequest;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Keeps the ground that a server leads from forgetting notes, and its lingering {@link Remnants} from being erased, from its start until it has seen the whole cluster serve. The
@@ -19,13 +20,13 @@ final class Vigil {
     private static final int ROOM_SHARE = 4;
 
     private final Services services;
-    private final ReplicaTable table;
+    private final Supplier<Stream<RangeState>> ground;
     private long askedNanos = Long.MIN_VALUE / 2;
     private boolean over;
 
-    Vigil(Services services, ReplicaTable table) {
+    Vigil(Services services, Supplier<Stream<RangeState>> ground) {
         this.services = services;
-        this.table = table;
+        this.ground = ground;
     }
 
     /** First asked when a retention has passed, by when old disks have been found out. */
@@ -33,8 +34,7 @@ final class Vigil {
         long now = services.loop().nanos();
         if (!over && now - askedNanos >= ASK_NANOS) {
             askedNanos = now;
-            over = table.overlapping(Span.GROUND).stream()
-                            .map(Replica::state)
+            over = ground.get()
                             .mapToLong(state -> state.noteBytes() + state.keptBytes())
                             .sum()
                     > services.settings().noteBytes() / ROOM_SHARE;
