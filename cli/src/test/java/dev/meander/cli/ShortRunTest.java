@@ -1,7 +1,8 @@
-package dev.meander.check;
+package dev.meander.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.check.CheckCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -16,6 +17,7 @@ import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
+/** Of {@code meander check}, whose faults run the other commands. */
 class ShortRunTest {
     private record Result(int status, JsonNode json) {}
 
