@@ -9,7 +9,6 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.SavedState;
-import dev.meander.sim.world.Violation;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 /** Calls the operator when disks that are truly lost keep a cluster from healing, and on no other account. */
 public final class LostDisks {
     private static final long PATIENCE_SECONDS = 20;
+    private static final long ELECTION_SECONDS = 5;
 
     private LostDisks() {}
 
@@ -64,8 +64,12 @@ public final class LostDisks {
                     && !lacksQuorum(cluster, range, confirmed)
                     && Stream.concat(Stream.of(range.getMembers()), loggedMembers(cluster, range::equals))
                             .noneMatch(members -> isStuck(cluster, members, confirmed))) {
-                throw new Violation(
-                        "liveness", "range " + range.getId() + " has its majority, but no leader" + cluster.describe());
+                // It may be amid an election, as just after a split.
+                cluster.await(
+                        "a leader of range " + range.getId() + ", which has its majority",
+                        ELECTION_SECONDS,
+                        () -> isLed(cluster, range)
+                                || !cluster.ranges(Wire.span(range)).contains(range));
             }
         }
     }
