@@ -26,10 +26,12 @@ import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.OrderBatch;
+import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -227,6 +229,51 @@ class SnapshotMoversScenarioTest {
 
         Map<Name, Hit> left = everything();
         KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
+    }
+
+    /** The home's copy has the put as pending, and repeats it once it is released. The ground answers before that. */
+    @Test
+    void aSearchFindsAnItemWhoseMoveItsHomeHasYetToRepeat() {
+        arrange(false);
+        snapshot(early);
+        assertThat(stage.client.writeNow(Edit.put(bike(0), SYDNEY)).error()).isNull();
+        // The bike has left Paris, and its home has yet to log the move as done.
+        snapshot(late);
+        restore();
+
+        // The run gets as far as releasing the ground.
+        AtomicBoolean groundServes = new AtomicBoolean();
+        stage.cluster.network.setCensor(message -> {
+            RecoveryRequest request = message.getRecovery();
+            if (!request.hasHold() || request.getHold() || !Span.HOMES.contains(Wire.key(request.getKey()))) {
+                return message;
+            }
+            groundServes.set(true);
+            return message.toBuilder()
+                    .setRecovery(request.toBuilder().setHold(true))
+                    .build();
+        });
+        Operator.Run run = new Operator(stage.cluster).begin(true);
+        stage.cluster.await("the release of the ground", 120, groundServes::get);
+        run.interrupt();
+        stage.world.runFor(5 * SECONDS);
+        SimClient.Result meanwhile = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
+        stage.cluster.network.setCensor(message -> message);
+        Findings findings = new Operator(stage.cluster).recover();
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(findings.gone().count()).isZero();
+        assertThat(findings.setBack().count()).isZero();
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(SYDNEY, 1)))
+                        .hits())
+                .hasSize(1);
+        assertThat(everything()).hasSize(BIKES);
+        KnownIssue.shows("the bikes", () -> {
+            if (meanwhile.error() == null) {
+                assertThat(meanwhile.hits()).as("the bikes").hasSize(BIKES);
+            }
+        });
     }
 
     /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own, and those of one range last. */
