@@ -84,6 +84,8 @@ class EmptyFolderScenarioTest {
         stage.world.runFor(25 * World.SECONDS);
         assertThat(away.host().confirmed()).isTrue();
         assertThat(away.drive.image.rows(Span.GROUND)).isNotEmpty();
+        // As a replica, since rows that only linger go after the retention time.
+        assertThat(away.node().groundReplicas()).isNotEmpty();
 
         holders.forEach(Machine::start);
         stage.finish();

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Splits and moves, met at chosen moments by queries and writes. */
@@ -169,10 +170,11 @@ class RebalancingScenarioTest {
 
     /** With leaders alone reading, the merged range's writes wait for nobody who could still answer for the old one. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void aFrozenRangeThatMissesItsMergeDoesNotAnswer(long seed) {
-        Stage stage =
-                new Stage(seed, 3, Map.of("reads.followers", "0", "lease.ms", "8000", "merge.after-ms", "600000"));
+    // Under cluster version 1 no witness stands behind the rule.
+    @CsvSource({"1, 1", "2, 1", "3, 1", "1, 2", "2, 2", "3, 2"})
+    void aFrozenRangeThatMissesItsMergeDoesNotAnswer(long seed, int version) {
+        Stage stage = Stage.atVersion(
+                version, seed, 3, Map.of("reads.followers", "0", "lease.ms", "8000", "merge.after-ms", "600000"));
         Point place = WEST.cell() < EAST.cell() ? EAST : WEST;
         Key border = new Key((WEST.cell() + EAST.cell()) / 2, 0);
         stage.split(border);

@@ -465,9 +465,11 @@ class RecoveryScenarioTest {
     }
 
     /** They wake with all that they need to renew their leases. */
-    @Test
-    void replicasThatWerePausedAnswerNobodyWhenTheyWake() {
-        cluster.startServers(3);
+    @ParameterizedTest
+    // Two of four servers are a quorum, so there nothing else stops them.
+    @ValueSource(ints = {1, 3})
+    void replicasThatWerePausedAnswerNobodyWhenTheyWake(int moreServers) {
+        cluster.startServers(moreServers);
         stage.rest();
         put(0, 20, PARIS);
         Machine leader = stage.leader(keyAt(PARIS));
