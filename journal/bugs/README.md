@@ -98,6 +98,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` gave up a server that ran, and that only the command could not use](recover-gives-up-a-running-server.md)
 - [`recover` gave up a survivor that failed while it ran](recover-gives-up-a-survivor.md)
 - [`recover` ignored the last copy, on a disk that it had given up before](recover-ignores-a-given-up-disk.md)
+- [`recover` ignored the remnants in a folder that was set aside](recover-ignores-remnants-that-are-set-aside.md)
 - [`recover` never ended if an empty server ran the last release](recover-loops-on-an-old-spare.md)
 - [`recover --accept-loss` lost more than the look before it had shown](recover-loses-more-than-it-showed.md)
 - [One bad block made `recover` take most of the ground from an old copy](recover-prefers-an-old-copy-to-a-damaged-one.md)
