@@ -47,6 +47,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
 - [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
 - [On slow disks expiry fell ever further behind](expiry-starves-on-slow-disks.md)
+- [`explain` leaves out the witness of a search](explain-omits-the-witness.md)
 - [`export /dev/stdout >> file` replaced the file](export-to-dev-stdout-replaces-file.md)
 - [A batch whose writes all failed counted as `ok`](failed-batches-count-ok.md)
 - [After a change of the control range's leader, `status` advised `recover`](false-no-majority.md)
@@ -104,8 +105,10 @@ labelled them all. Those that are still open are among the README's [known issue
 - [One bad block made `recover` take most of the ground from an old copy](recover-prefers-an-old-copy-to-a-damaged-one.md)
 - [`recover` ran out of memory on long ids, while it held every home](recover-runs-out-of-memory.md)
 - [`recover` stops at a range that loses its majority just after the first survey](recover-stops-amid-a-move.md)
+- [`recover` waits five minutes for a server that has no room to start](recover-waits-for-a-full-server.md)
 - [Items expired early after `recover` founded the control range again](recovery-forgets-clock-lead.md)
 - [A restart lifted a recovery's fence, and the next run discarded the writes since](restart-lifts-a-recovery-fence.md)
+- [Servers that restart together witness a paused server's dead lease](restarted-witnesses-back-a-dead-lease.md)
 - [A restore said "complete" without half of the items that never expire](restore-complete-with-items-missing.md)
 - [A restore set back writes that had been acknowledged](restore-overwrites-acknowledged-writes.md)
 - [`notes.retention-ms` could not be changed, and nothing said so](retention-setting-ignored.md)
@@ -124,5 +127,6 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
 - [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)
 - [`upgrade` counted a report that was made before it was asked for](upgrade-counts-a-stale-report.md)
+- [`upgrade` goes on asking for a drain that has been done](upgrade-refuses-after-a-drain.md)
 - [A `drain` that was still waiting undid `drain --cancel`](waiting-drain-undoes-its-cancel.md)
 - [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)

@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Outcome;
+import dev.meander.client.Search;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Name;
@@ -18,16 +19,20 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +153,63 @@ class SuspendScenarioTest {
         assertThat(answersAtParis(stage, reader))
                 .isNotEmpty()
                 .allMatch(result -> result.error() == null && result.hits().isEmpty());
+    }
+
+    /** Their causal clocks begin anew, so by those the lease is still running. */
+    @Test
+    void witnessesThatHaveRestartedTogetherObjectToo() {
+        Stage stage = new Stage(1, 4, Map.of());
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(60 * SECONDS);
+        Machine sleeper =
+                stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).getLast();
+        SimClient reader = stage.cluster.addClient(options -> options);
+        warmUp(stage, reader);
+
+        Runnable resume = suspend(sleeper.computer, reader.computer);
+        stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
+        stage.put(bike(0), SYDNEY);
+        stage.world.runFor(5 * SECONDS);
+        List<Machine> rest = stage.cluster.machines.stream()
+                .filter(machine -> machine != sleeper)
+                .toList();
+        rest.forEach(machine -> machine.stop(false));
+        rest.forEach(Machine::start);
+        stage.world.runFor(8 * SECONDS);
+        resume.run();
+
+        List<Result> answers = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            reader.read(AT_PARIS, Pace.EAGER, answers::add);
+            stage.world.runFor(5 * MILLIS);
+        }
+        stage.cluster.await("the answers", 20, () -> answers.size() == 200);
+        KnownIssue.shows(
+                "answers with an item that has left",
+                () -> assertThat(answers)
+                        .as("answers with an item that has left")
+                        .allMatch(result -> result.hits().isEmpty()));
+    }
+
+    @Test
+    void aSearchsExplanationNamesItsWitness() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        warmUp(stage, stage.client);
+        Set<Computer> contacted = new HashSet<>();
+        stage.cluster.network.tap((from, to, _) -> {
+            if (from == stage.client.computer) {
+                contacted.add(to);
+            }
+        });
+        var answer = stage.client.client.search(Search.circle(48.85, 2.35, 1));
+        stage.cluster.await("the answer", 1, answer::isDone);
+
+        KnownIssue.shows(
+                "servers named",
+                () -> assertThat(answer.join().explain().servers())
+                        .as("servers named")
+                        .hasSameSizeAs(contacted));
     }
 
     private static void warmUp(Stage stage, SimClient reader) {
