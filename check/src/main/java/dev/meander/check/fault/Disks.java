@@ -198,6 +198,7 @@ final class Disks {
             Tasks.sleep(Duration.ofSeconds(5));
             outages.probe(target.sample());
         } else {
+            third.forEach(away -> outages.vouchIfItWaits(harmed.getFirst(), away, target));
             expectService(target, "ground served with a bad block");
         }
         rig.start(third);

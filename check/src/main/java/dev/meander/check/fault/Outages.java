@@ -71,11 +71,7 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         long end = recorder.now();
         bringBack.accept(out.getFirst());
         if (killed) {
-            Tasks.sleep(Outage.GRACE);
-            if (!probes.search(target.place)) {
-                expectWaitFor(out.getLast(), target);
-                var _ = Commands.report(rig.cluster, "vouch", out.getFirst());
-            }
+            vouchIfItWaits(out.getFirst(), out.getLast(), target);
         }
         recorder.expect(
                 Promise.WHOLE,
@@ -86,6 +82,15 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         bringBack.accept(out.getLast());
         recorder.add(new Outage(Promise.WHOLE, out, start, end, target.layout, after));
         return out.toString();
+    }
+
+    /** For a server that has just been started, after it was killed together with one that is still away. */
+    void vouchIfItWaits(String back, String away, Target target) {
+        Tasks.sleep(Outage.GRACE);
+        if (!probes.search(target.place)) {
+            expectWaitFor(away, target);
+            var _ = Commands.report(rig.cluster, "vouch", back);
+        }
     }
 
     void expectWaitFor(String server, Target target) {
