@@ -89,6 +89,7 @@ public record Outages(Rig rig, Recorder recorder, Watcher watcher, Probes probes
         Tasks.sleep(Outage.GRACE);
         if (!probes.search(target.place)) {
             expectWaitFor(away, target);
+            expectWaitFor("meander vouch", target);
             var _ = Commands.report(rig.cluster, "vouch", back);
         }
     }
