@@ -97,4 +97,4 @@ each block might save a tenth, and was not built.
 
 It was first 10,000 vertices. On a busy machine the worst valid ones took 0.14 to 1 s to build (3,332 holes) and 0.4 s more for their covering, under the server's
 layout lock. On a server without query threads that is an election. The limit is now 2,000, and the covering is made before any lock is taken.
-Building in slices, or on a thread of its own, would allow more.
+That was not enough: [large ones are now built on another thread](bugs/polygons-stop-a-cluster.md).

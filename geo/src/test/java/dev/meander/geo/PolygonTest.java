@@ -3,7 +3,6 @@ package dev.meander.geo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -144,21 +143,6 @@ class PolygonTest {
             }
         }
         refused("share an edge", SQUARE, ring(2, 0, 4, 0, 3, 1));
-    }
-
-    /** It takes about 400 ms, so a busy machine cannot change the verdict. */
-    @Test
-    void theWorstPolygonHoldsAServersThreadOnlyBriefly() {
-        List<List<Position>> rings = new ArrayList<>(List.of(ring(0, 0, 0, 30, 30, 30, 30, 0)));
-        for (int i = 0; i < 660; i++) {
-            rings.add(ring(1, 1 + i * 0.01, 1, 1.004 + i * 0.01, 20, 20 + i * 0.01));
-        }
-        byte[] encoded = new Polygon(List.of(rings)).encoded();
-        long began = System.nanoTime();
-        Polygon.decode(encoded, true);
-        long millis = (System.nanoTime() - began) / 1_000_000;
-        KnownIssue.shows(
-                "ms to build", () -> assertThat(millis).as("ms to build").isLessThan(20));
     }
 
     @Test

@@ -24,6 +24,9 @@ public final class Areas {
             .<Encoded, Polygon>weigher((encoded, polygon) -> 256 + encoded.rings.size())
             .build();
 
+    /** A polygon of up to this size, in any form, takes a few milliseconds to build at worst. */
+    public static final int SMALL_POLYGON_BYTES = 1024;
+
     private Areas() {}
 
     public static QueryRequest.Builder write(Area area, QueryRequest.Builder request) {
@@ -43,6 +46,12 @@ public final class Areas {
         Polygon polygon = (Polygon) area;
         return request.setPolygon(UnsafeByteOperations.unsafeWrap(polygon.encoded()))
                 .setJoinCuts(polygon.isJoined());
+    }
+
+    /** False if {@link #read} would have to build a large polygon, which may take too long for a loop. */
+    public static boolean isQuickToRead(QueryRequestOrBuilder request) {
+        return request.getPolygon().size() <= SMALL_POLYGON_BYTES
+                || POLYGONS.getIfPresent(new Encoded(request.getPolygon(), request.getJoinCuts())) != null;
     }
 
     /** Throws {@link IllegalArgumentException} if the request has no valid area. */

@@ -3,6 +3,8 @@ package dev.meander.gateway.common;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Item;
 import dev.meander.net.Security;
+import dev.meander.protocol.BackgroundQueue;
+import dev.meander.protocol.Loop;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -31,8 +33,9 @@ public record Worker(
         Bytes scratch,
         Set<Connection> connections,
         AtomicInteger commandWeight,
-        ReadWindow reads) {
-    public Worker(Executor loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
+        ReadWindow reads,
+        BackgroundQueue polygons) {
+    public Worker(Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
         this(
                 loop,
                 client,
@@ -42,7 +45,8 @@ public record Worker(
                 new Bytes(),
                 new HashSet<>(),
                 new AtomicInteger(),
-                new ReadWindow());
+                new ReadWindow(),
+                new BackgroundQueue(loop));
     }
 
     /** Emptied for each use, since a throw may have left part of another caller's reply in it. */

@@ -3,11 +3,16 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.primitives.Longs;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
+import dev.meander.protocol.Areas;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Turns parameters into searches. */
 final class SearchCalls {
@@ -22,7 +27,7 @@ final class SearchCalls {
     }
 
     static void within(Exchange exchange) {
-        answer(exchange, polygon(exchange));
+        withPolygon(exchange, area -> answer(exchange, area));
     }
 
     static void count(Exchange exchange) {
@@ -31,7 +36,7 @@ final class SearchCalls {
     }
 
     static void countWithin(Exchange exchange) {
-        count(exchange, polygon(exchange));
+        withPolygon(exchange, area -> count(exchange, area));
     }
 
     static boolean wantsGeoJson(Target target) {
@@ -84,8 +89,25 @@ final class SearchCalls {
                         target.number("south"), target.number("west"), target.number("north"), target.number("east")));
     }
 
-    private static Search polygon(Exchange exchange) {
-        return centred(exchange.target(), GeoJson.polygon(exchange.takeBody()));
+    /** A large one is built on another thread, or it would hold up every connection of this one. */
+    private static void withPolygon(Exchange exchange, Consumer<Search> then) {
+        Target target = exchange.target();
+        byte[] body = exchange.takeBody();
+        Supplier<Search> build = () -> GeoJson.polygon(body);
+        if (body.length <= Areas.SMALL_POLYGON_BYTES) {
+            then.accept(centred(target, build.get()));
+            return;
+        }
+        Consumer<Supplier<Search>> goOn = shape -> {
+            try {
+                then.accept(centred(target, shape.get()));
+            } catch (RuntimeException | OutOfMemoryError e) {
+                exchange.fail(e);
+            }
+        };
+        Runnable refuse = () -> exchange.fail(
+                new MeanderException(ErrorCode.OVERLOADED, "the gateway has too many large polygons to check"));
+        exchange.worker().polygons().submit(exchange.connection, build, goOn, refuse);
     }
 
     /** A box or polygon may have a centre for its distances, and a radius. */

@@ -3,6 +3,7 @@ package dev.meander.server.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Countdown;
@@ -64,26 +65,28 @@ public final class Queries {
                 range -> shares.isEmpty() || thread.random().nextDouble() < shares.getOrDefault(range, 1.0));
         queues.add(queue);
         Runnable wake = () -> thread.execute(queue::unpark);
-        return new QueryService(services, replicas, queue, log, () -> hasSpareThreads, new QueryService.Help() {
-            @Override
-            public boolean isWitness() {
-                return confirmed;
-            }
+        BackgroundQueue polygons = new BackgroundQueue(thread);
+        return new QueryService(
+                services, replicas, queue, polygons, log, () -> hasSpareThreads, new QueryService.Help() {
+                    @Override
+                    public boolean isWitness() {
+                        return confirmed;
+                    }
 
-            @Override
-            public void renew(List<Replica> ranges, Arrival arrival) {
-                services.loop().execute(() -> prepare(ranges, arrival, wake));
-            }
+                    @Override
+                    public void renew(List<Replica> ranges, Arrival arrival) {
+                        services.loop().execute(() -> prepare(ranges, arrival, wake));
+                    }
 
-            @Override
-            public void fetch(List<HeldRanges.Wanted> wanted, Read read) {
-                services.loop().execute(() -> {
-                    if (!read(wanted, () -> thread.execute(() -> queue.resume(read)))) {
-                        thread.execute(() -> queue.turnAway(read));
+                    @Override
+                    public void fetch(List<HeldRanges.Wanted> wanted, Read read) {
+                        services.loop().execute(() -> {
+                            if (!read(wanted, () -> thread.execute(() -> queue.resume(read)))) {
+                                thread.execute(() -> queue.turnAway(read));
+                            }
+                        });
                     }
                 });
-            }
-        });
     }
 
     public void tick() {

@@ -11,6 +11,8 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.Vicinity;
 import dev.meander.index.Searcher;
+import dev.meander.protocol.Areas;
+import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
@@ -81,6 +83,7 @@ public final class QueryService {
     private final Services services;
     private final Replicas replicas;
     private final ReadQueue queue;
+    private final BackgroundQueue polygons;
     private final ReadLog log;
     private final BooleanSupplier hasSpareThreads;
     private final Help help;
@@ -90,12 +93,14 @@ public final class QueryService {
             Services services,
             Replicas replicas,
             ReadQueue queue,
+            BackgroundQueue polygons,
             ReadLog log,
             BooleanSupplier hasSpareThreads,
             Help help) {
         this.services = services;
         this.replicas = replicas;
         this.queue = queue;
+        this.polygons = polygons;
         this.log = log;
         this.hasSpareThreads = hasSpareThreads;
         this.help = help;
@@ -107,7 +112,7 @@ public final class QueryService {
 
     /** Takes a query, a fetch, a ping or a cancellation: all that a read link may carry. */
     public void handle(Message request, Caller reply) {
-        try {
+        guard(reply, () -> {
             switch (request.getBodyCase()) {
                 case QUERY -> query(request.getQuery(), reply);
                 case FETCH -> fetch(request.getFetch(), reply);
@@ -118,6 +123,12 @@ public final class QueryService {
                 default ->
                     throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
             }
+        });
+    }
+
+    private static void guard(Caller reply, Runnable step) {
+        try {
+            step.run();
         } catch (IllegalArgumentException e) {
             reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
         } catch (RuntimeException | StackOverflowError e) {
@@ -126,11 +137,27 @@ public final class QueryService {
     }
 
     private void query(QueryRequest request, Caller reply) {
+        if (Areas.isQuickToRead(request)) {
+            submit(request, areaOf(request), reply);
+        } else {
+            polygons.submit(
+                    reply.link(),
+                    () -> areaOf(request),
+                    area -> guard(reply, () -> submit(request, area.get(), reply)),
+                    () -> reply.accept(queue.refusal("this one waited too long behind other large polygons")));
+        }
+    }
+
+    private static Area areaOf(QueryRequest request) {
         Area area = QueryRules.checkedArea(request);
         if (request.hasPolygon() && request.getLimit() == 0) {
             // The area remembers it. Made under the locks, it could keep the loop waiting.
             var _ = area.covering();
         }
+        return area;
+    }
+
+    private void submit(QueryRequest request, Area area, Caller reply) {
         Read read = new Holding(
                 reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
