@@ -5,14 +5,18 @@ import static dev.meander.sim.Stage.key;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
+import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Command;
 import dev.meander.wire.Message;
 import dev.meander.wire.RaftMessage;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -137,5 +142,47 @@ class PendingSplitScenarioTest {
         leader.wipe();
         leader.start();
         stage.finish();
+    }
+
+    @Test
+    void aNewRangeServesWithAVoterThatMissedTheSplitThoughTheOldOneHasLostItsMajority() {
+        Stage stage = new Stage(1, 4, Map.of("merge.after-ms", "600000"));
+        Point paris = new Point(48.85, 2.35);
+        Key cut = new Key(paris.cell(), 0);
+        stage.put(bike(0), paris);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(cut));
+        Machine behind = holders.get(0);
+        Machine shared = holders.get(1);
+        Machine spare = stage.cluster.machines.stream()
+                .filter(machine -> !holders.contains(machine))
+                .findAny()
+                .orElseThrow();
+        stage.lead(cut, shared);
+
+        // One voter hears nothing of the old range, while it splits and trades a replica.
+        long old = stage.cluster.rangeOf(cut).getId();
+        long behindId = behind.host().self().getId();
+        stage.cluster.network.setCensor(message -> message.getPeer().getTo() != behindId
+                ? message
+                : message.toBuilder()
+                        .setPeer(message.getPeer().toBuilder()
+                                .clearRaft()
+                                .addAllRaft(message.getPeer().getRaftList().stream()
+                                        .filter(part -> part.getRange() != old)
+                                        .toList()))
+                        .build());
+        stage.split(cut);
+        stage.place(Key.FIRST, List.of(behind, shared, spare));
+        assertThat(stage.cluster.holders(stage.cluster.rangeOf(cut))).containsExactlyInAnyOrderElementsOf(holders);
+        List<Runnable> resumes = Stream.of(shared, spare).map(Machine::pause).toList();
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(20 * SECONDS);
+
+        Question question = Question.search(new Area.Circle(paris, 0));
+        MeanderException error = stage.client.readNow(question).error();
+        resumes.forEach(Runnable::run);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(stage.client.readNow(question).hits()).hasSize(1);
+        KnownIssue.shows("is unavailable", () -> assertThat(error).isNull());
     }
 }
