@@ -31,6 +31,11 @@ public final class MembershipLease {
     /** Up to this many servers, a range's own majority is a quorum. */
     public static final int SMALL_CLUSTER = 4;
 
+    /** A range is whole only with so many voters. */
+    public static final int WHOLE_RANGE = 3;
+
+    public static final int WHOLE_RANGE_TERMS = 3;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final long self;
