@@ -17,8 +17,8 @@ round of applying held the results and changed rows of all ranges at once, and n
 home after its write had been answered as in doubt, and so had left the count of writes; pending changes now have a total too.
 
 At first a move was charged to both of its ranges throughout. A model testing the fix then found that items stuck on their way to a range without a majority held up
-all other patches out of their sound origin. A move is now charged only to the range that it waits for. Items over 4 KiB can still be held up, by eight or more such ranges at once,
-and smaller ones until each stuck item has been fetched once.
+all other patches out of their sound origin. A move is now charged only to the range that it waits for. Eight or more such ranges at once
+[still filled the room](patches-wait-for-other-ranges.md).
 
 The first scenario test passed without the fix: its two places lay in one range, and the planner had moved the homes.
 

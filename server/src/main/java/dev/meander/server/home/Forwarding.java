@@ -1,5 +1,6 @@
 package dev.meander.server.home;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Bounds the items that this server's homes carry from one ground range to another. A patch is a few bytes, but one that
@@ -25,7 +27,10 @@ import java.util.function.Consumer;
  *
  * <p>A move is charged to the range that it waits for: first its origin, and then its destination. The second half of the room
  * is only for moves between ranges that have little of it, so that a range in trouble leaves room for the others. Should
- * many such ranges fill it, small items have as much again.
+ * many slow ranges fill it, small items have as much again.
+ *
+ * <p>A range that is down has none of the room. Its moves drop their items, put a question to it that changes nothing, and
+ * begin again once it has answered.
  */
 final class Forwarding {
     private static final int LITTLE_ONE_IN = 16;
@@ -37,6 +42,7 @@ final class Forwarding {
     private final ClusterMap map;
     private final long maxBytes;
     private final Consumer<Step> route;
+    private final LongPredicate isDown;
     private final ArrayDeque<Move> waiting = new ArrayDeque<>();
     private final Set<Move> underWay = new LinkedHashSet<>();
     private final Map<Long, Long> bytesByRange = new HashMap<>();
@@ -46,10 +52,11 @@ final class Forwarding {
     /** Follows the size of the items up at once, and down by halves. */
     private long usualBytes;
 
-    Forwarding(ClusterMap map, long maxBytes, Consumer<Step> route) {
+    Forwarding(ClusterMap map, long maxBytes, Consumer<Step> route, LongPredicate isDown) {
         this.map = map;
         this.maxBytes = maxBytes;
         this.route = route;
+        this.isDown = isDown;
     }
 
     /** Routes any step, new or to be repeated, as soon as there is room for what it may bring back. */
@@ -80,7 +87,9 @@ final class Forwarding {
         move.locate();
         move.itemBytes = next.getSerializedSize();
         usualBytes = Math.max(move.itemBytes, usualBytes / 2);
-        if (move.mayWaitFor(move.to)) {
+        if (isDown.test(move.to)) {
+            route.accept(move.question(move.destination()));
+        } else if (move.mayWaitFor(move.to)) {
             move.charge(move.to, Long.MAX_VALUE);
             // It shares its bytes with the whole reply.
             Change own = Protos.parse(Change.parser(), next.toByteArray());
@@ -89,6 +98,15 @@ final class Forwarding {
             waiting.addFirst(move);
         }
         proceed();
+    }
+
+    /** Frees the room of a step whose range is down, and returns the step that waits in its place, sent or not. */
+    Step lighten(Step step) {
+        if (!(step.sender() instanceof Move move)) {
+            return step;
+        }
+        move.release();
+        return step.change().hasPatch() ? step : move.question(step.key());
     }
 
     void tick() {
@@ -130,6 +148,30 @@ final class Forwarding {
         bytesByRange.merge(range, more, (old, added) -> old + added == 0 ? null : old + added);
     }
 
+    /** Waits for a range that is down. */
+    private final class Question implements GroundCaller.Sender {
+        private final Move move;
+
+        Question(Move move) {
+            this.move = move;
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return move.isWaiting();
+        }
+
+        @Override
+        public void stepped(StepReply.Result result, long floor) {
+            // No question is answered so: the item had been sent before it was dropped.
+            if (result == StepReply.Result.ARRIVED || result == StepReply.Result.BELOW_FLOOR) {
+                move.stepped(result, floor);
+            } else {
+                send(new Step(move.patch.key(), move.patch.change(), move, move.patch.beganNanos()));
+            }
+        }
+    }
+
     /** One patch, from when it is sent to its origin until the item has arrived. */
     private final class Move implements GroundCaller.Sender {
         final Step patch;
@@ -150,12 +192,27 @@ final class Forwarding {
 
         void locate() {
             from = rangeOf(patch.key());
-            to = rangeOf(ItemName.of(patch.change().getName())
-                    .groundKey(patch.change().getCell()));
+            to = rangeOf(destination());
+        }
+
+        Key destination() {
+            return ItemName.of(patch.change().getName())
+                    .groundKey(patch.change().getCell());
+        }
+
+        Step question(Key key) {
+            Change check = Change.newBuilder()
+                    .setName(patch.change().getName())
+                    .setArrive(true)
+                    .setCell(key.cell())
+                    .setCheck(ByteString.EMPTY)
+                    .setBackground(true)
+                    .build();
+            return new Step(key, check, new Question(this), patch.beganNanos());
         }
 
         boolean fits() {
-            return mayWaitFor(from) && mayWaitFor(to);
+            return (mayWaitFor(from) && mayWaitFor(to)) || isDown.test(from) || isDown.test(to);
         }
 
         boolean mayWaitFor(long range) {
@@ -163,8 +220,14 @@ final class Forwarding {
         }
 
         void begin() {
-            charge(from, ticks + RESERVED_TICKS);
-            route.accept(new Step(patch.key(), patch.change(), this, patch.beganNanos()));
+            if (isDown.test(to)) {
+                route.accept(question(destination()));
+            } else if (isDown.test(from)) {
+                route.accept(question(patch.key()));
+            } else {
+                charge(from, ticks + RESERVED_TICKS);
+                route.accept(new Step(patch.key(), patch.change(), this, patch.beganNanos()));
+            }
         }
 
         void charge(long range, long untilTick) {

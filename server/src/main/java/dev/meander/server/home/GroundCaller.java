@@ -70,7 +70,7 @@ final class GroundCaller {
         this.local = local;
         this.room = room;
         this.forwarding =
-                new Forwarding(services.map(), services.settings().heap().forwardedItems(), this::route);
+                new Forwarding(services.map(), services.settings().heap().forwardedItems(), this::route, this::isDown);
     }
 
     /**
@@ -134,6 +134,11 @@ final class GroundCaller {
 
     private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {
         return route == null ? null : targets.get(route.range().getId());
+    }
+
+    private boolean isDown(long range) {
+        GroundTarget target = targets.get(range);
+        return target != null && target.isDown();
     }
 
     void send(Key key, Change change, Sender sender) {

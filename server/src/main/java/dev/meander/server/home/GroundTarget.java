@@ -87,6 +87,11 @@ final class GroundTarget {
         return nowNanos - heardNanos < LATELY_NANOS;
     }
 
+    /** Whether it has no leader that answers. */
+    boolean isDown() {
+        return leader.isLost() || (!calls.isEmpty() && isSilent(leader.node()));
+    }
+
     /** Why no new write should wait for this range, or null. */
     @Nullable
     Failure admit(long nowNanos) {
@@ -134,6 +139,10 @@ final class GroundTarget {
 
     void tick(long nowNanos) {
         survey();
+        if (isDown()) {
+            steps.replaceAll(caller.forwarding::lighten);
+            calls.forEach(call -> call.steps.replaceAll(caller.forwarding::lighten));
+        }
         if (!steps.isEmpty()) {
             flushSoon();
         }
@@ -227,7 +236,7 @@ final class GroundTarget {
                 bytes += steps.get(sent++).change().getSerializedSize();
             }
             room -= bytes;
-            sendSteps(link, List.copyOf(steps.subList(from, sent)), bytes);
+            sendSteps(link, new ArrayList<>(steps.subList(from, sent)), bytes);
         }
         steps.subList(0, sent).clear();
         if (link != null && !steps.isEmpty()) {

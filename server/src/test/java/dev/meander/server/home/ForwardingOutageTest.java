@@ -10,14 +10,17 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.home.GroundCaller.Step;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Change;
 import dev.meander.wire.Patch;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Patches take items of 8 KiB out of range 1. Each range has the one cell that is its id, and no destination answers. */
@@ -35,7 +38,9 @@ class ForwardingOutageTest {
 
     private final ClusterMap map = new ClusterMap(0);
     private final Queue<Step> routed = new ArrayDeque<>();
-    private final Forwarding forwarding = new Forwarding(map, 1 << 20, routed::add);
+    private final Set<Long> down = new HashSet<>();
+    private final Forwarding forwarding = new Forwarding(map, 1 << 20, routed::add, down::contains);
+    private final List<Step> stuck = new ArrayList<>();
     private int items;
 
     ForwardingOutageTest() {
@@ -59,9 +64,40 @@ class ForwardingOutageTest {
     @Test
     void manyRangesThatAreDownLeaveRoomForTheOthers() {
         fillRoomOf(10);
-        boolean reached = reaches(SOUND);
-        KnownIssue.shows(
-                "sound range", () -> assertThat(reached).as("sound range").isTrue());
+        findDown(10);
+        assertThat(stuck).allMatch(step -> step.change().getValue().isEmpty());
+        assertThat(reaches(SOUND)).isTrue();
+    }
+
+    @Test
+    void aMoveBeginsAgainWhenItsRangeAnswers() {
+        fillRoomOf(1);
+        findDown(1);
+        down.clear();
+        stuck.getFirst().sender().stepped(StepReply.Result.SUPERSEDED, 0);
+        assertThat(routed)
+                .singleElement()
+                .matches(step -> step.change().hasPatch() && step.key().cell() == 1);
+    }
+
+    @Test
+    void anItemThatArrivesAfterItWasDroppedIsNotFetchedAgain() {
+        fillRoomOf(1);
+        findDown(1);
+        down.clear();
+        stuck.getFirst().sender().stepped(StepReply.Result.ARRIVED, 0);
+        assertThat(routed).isEmpty();
+    }
+
+    /** What the caller does when the leaders of these ranges are lost or silent. */
+    private void findDown(int ranges) {
+        for (long range = 2; range < 2 + ranges; range++) {
+            down.add(range);
+        }
+        stuck.replaceAll(forwarding::lighten);
+        forwarding.tick();
+        stuck.addAll(routed);
+        routed.clear();
     }
 
     private void fillRoomOf(int ranges) {
@@ -84,6 +120,7 @@ class ForwardingOutageTest {
                     atOrigin,
                     move.setValue(ByteString.copyFrom(new byte[8 << 10])).build());
         }
-        return routed.poll() != null;
+        Step carried = routed.poll();
+        return carried != null && stuck.add(carried);
     }
 }

@@ -31,7 +31,7 @@ class ForwardingTest {
     private final ArrayDeque<Step> atOrigin = new ArrayDeque<>();
     private final List<Step> carried = new ArrayList<>();
     private final Forwarding forwarding =
-            new Forwarding(map, ROOM, step -> (step.change().hasPatch() ? atOrigin : carried).add(step));
+            new Forwarding(map, ROOM, step -> (step.change().hasPatch() ? atOrigin : carried).add(step), _ -> false);
     private boolean leading = true;
     private int arrived;
     private int sent;
