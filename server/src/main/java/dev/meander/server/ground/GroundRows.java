@@ -69,8 +69,10 @@ public final class GroundRows {
 
     /** The step that puts the whole of this row, as the patch leaves it. */
     static Change patched(byte[] row, Change patch) {
-        Change.Builder whole =
-                patch.toBuilder().clearPatch().setAttributes(UnsafeByteOperations.unsafeWrap(merged(row, patch)));
+        Change.Builder whole = patch.toBuilder()
+                .clearPatch()
+                .clearBase()
+                .setAttributes(UnsafeByteOperations.unsafeWrap(merged(row, patch)));
         if (patch.getPatch().getKeepPosition()) {
             whole.setLat(Rows.lat(row, 0)).setLon(Rows.lon(row, 0));
         }

@@ -361,6 +361,7 @@ public final class HomeState implements RangeState {
                             write,
                             new HomeRow(
                                     HomeRow.NOWHERE, nextVersion(batch.getClock()), row.liveReceipts(forgotten, null)),
+                            false,
                             changes)
                     : NOT_DUE;
         }
@@ -398,7 +399,7 @@ public final class HomeState implements RangeState {
                 : write.getTtlMs() > 0
                         ? batch.getLatestMs() + write.getTtlMs()
                         : write.hasPatch() && exists ? row.deadline() : 0;
-        return change(name, row, write, new HomeRow(to, version, deadline, receipts), changes);
+        return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch.getNamesBases(), changes);
     }
 
     /** The row of a dropped item still says where the ground may have it, so a write departs from there. */
@@ -413,7 +414,7 @@ public final class HomeState implements RangeState {
     }
 
     /** Stores the row that a write leads to, and holds its change for the ground. */
-    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, Changes changes) {
+    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, boolean namesBase, Changes changes) {
         boolean existed = isItem(name, old);
         Change.Builder change = Change.newBuilder()
                 .setName(write.getName())
@@ -424,7 +425,7 @@ public final class HomeState implements RangeState {
         } else {
             ByteString attributes = write.getAttributes();
             if (write.hasPatch() && existed) {
-                change.setPatch(write.getPatch());
+                change.setPatch(write.getPatch()).setBase(namesBase ? old.version() : 0);
             } else if (write.hasPatch()) {
                 attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
             }

@@ -6,18 +6,24 @@ import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.KeptRows;
+import dev.meander.server.ground.StepService;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -40,6 +46,12 @@ final class Rebuild {
     private final TreeMap<Key, RangeState> states = new TreeMap<>();
 
     private final Changes changes = new Changes();
+
+    /** The keys of bad blocks, where an older row may show in place of the one that was lost. */
+    private final SpanSet damaged = new SpanSet();
+
+    /** The versions of the steps that have been applied. */
+    private final Set<Long> replayed = new HashSet<>();
 
     Rebuild(RangeState.Factory factory, Shelf shelf, LentRows lent, Consumer<String> failed) {
         this.factory = factory;
@@ -82,7 +94,7 @@ final class Rebuild {
         RangeState state = factory.create(span, record.getMeta());
         RangeState.Loader loader = state.loader();
         Changes rows = new Changes();
-        List<Span> damaged = new ArrayList<>();
+        List<Span> skipped = new ArrayList<>();
         KeptRows.Orphans orphans = new KeptRows.Orphans();
         boolean ground = RangeKind.of(span.start()) == RangeKind.GROUND;
         Disk.RowReader both = new Disk.RowReader() {
@@ -107,16 +119,17 @@ final class Rebuild {
 
             @Override
             public void skipped(Span keys) {
-                damaged.add(keys);
+                skipped.add(keys);
             }
         };
         Runnable read = () -> {
-            if (RangeKind.of(span.start()) == RangeKind.HOME && damaged.stream().anyMatch(span::overlaps)) {
+            if (RangeKind.of(span.start()) == RangeKind.HOME && skipped.stream().anyMatch(span::overlaps)) {
                 // Its missing rows would pass for deletes. The next survey finds the damage, and does without this
                 // copy.
                 failed.accept("the copy of range " + record.getRange().getId() + " has a new bad block");
                 return;
             }
+            skipped.forEach(damaged::add);
             loader.install();
             orphans.delete(rows);
             changes.addAll(rows);
@@ -140,9 +153,31 @@ final class Rebuild {
                     factory.create(Wire.span(command.getMerge()), RangeState.merged(left.meta(), right.meta()));
             merged.takeOver(left, right);
             states.put(start, merged);
+        } else if (command.hasSteps() && at(start) instanceof GroundState ground) {
+            List<Change> steps = command.getSteps().getStepsList().stream()
+                    .filter(step -> !lacksBase(ground, step))
+                    .toList();
+            Command.Builder rest = command.toBuilder();
+            rest.getStepsBuilder().clearSteps().addAllSteps(steps);
+            ground.apply(rest.build(), changes);
+            steps.stream().filter(step -> !step.hasCheck()).forEach(step -> replayed.add(step.getVersion()));
         } else {
             at(start).apply(command, changes);
         }
+    }
+
+    /**
+     * Whether it is a patch that would change another version than it was meant for, and so give a state that the item
+     * never had. Left out, it shows in the comparison with the home. One that names no base is trusted outside bad blocks.
+     */
+    private boolean lacksBase(GroundState ground, Change step) {
+        if (!step.hasPatch()) {
+            return false;
+        }
+        long found = ground.index().version(StepService.cellOf(step), ItemName.of(step.getName()));
+        return step.getBase() != 0
+                ? found < step.getBase()
+                : damaged.contains(StepService.keyOf(step)) && !replayed.contains(found);
     }
 
     private void cut(Key key) {

@@ -50,7 +50,10 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
                 .filter(each -> each.getKind() == Evidence.Kind.ITEM)
                 .toList();
         long latest = evidence.stream().mapToLong(Evidence::getVersion).max().orElseThrow();
-        if (home != null && home.hasPending() && home.getVersion() == latest && canFinish(home.getPending(), items)) {
+        if (home != null
+                && home.hasPending()
+                && home.getVersion() == latest
+                && canFinish(name, home.getPending(), items, revived)) {
             return new Verdict(clearWayFor(home.getPending(), items), null, Harm.NONE, 0);
         }
         Evidence note = newest(evidence, Evidence.Kind.DELETED);
@@ -120,12 +123,17 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
                         .build();
     }
 
-    /** A patch is only part of an item. It needs the rest where it starts, unless it has arrived. */
-    private static boolean canFinish(Change pending, List<Evidence> items) {
+    /**
+     * A patch is only part of an item. Unless it has arrived, it needs the rest where it starts, and at the version that it
+     * changes. If it does not name that, only ground that has not gone back is sure to have it.
+     */
+    private static boolean canFinish(ItemName name, Change pending, List<Evidence> items, SpanSet revived) {
+        long start = StepService.cellOf(pending);
+        boolean judgeable = pending.getBase() != 0 || !revived.contains(name.groundKey(start));
         return !pending.hasPatch()
                 || items.stream()
                         .anyMatch(item -> item.getVersion() < pending.getVersion()
-                                ? item.getCell() == StepService.cellOf(pending)
+                                ? judgeable && item.getCell() == start && item.getVersion() >= pending.getBase()
                                 : item.getCell() == pending.getCell());
     }
 

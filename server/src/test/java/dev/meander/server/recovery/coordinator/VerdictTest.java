@@ -14,6 +14,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.server.home.HomeRow;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
+import dev.meander.wire.Patch;
 import dev.meander.wire.Place;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,22 @@ class VerdictTest {
         assertThat(judge(20, moving, of(ITEM, SOUND, 10)).changesAnything()).isFalse();
         assertThat(judge(20, moving, of(ITEM, SOUND, 30)).row()).isEqualTo(place(SOUND, 30));
         assertThat(judge(20, moving, of(DELETED, 0, 30)).row()).isEqualTo(place(NOWHERE, 30));
+    }
+
+    @Test
+    void aPendingPatchIsNotLeftToChangeAnOlderVersionThanItsBase() {
+        Evidence patching = of(HOME, REVIVED, 30).toBuilder()
+                .setPending(Change.newBuilder()
+                        .setVersion(30)
+                        .setArrive(true)
+                        .setCell(REVIVED)
+                        .setPatch(Patch.getDefaultInstance())
+                        .setBase(20))
+                .build();
+        assertThat(judge(30, patching, of(ITEM, REVIVED, 20)).changesAnything()).isFalse();
+        Verdict verdict = judge(30, patching, of(ITEM, REVIVED, 10));
+        assertThat(verdict.row()).isEqualTo(place(REVIVED, 10));
+        assertThat(verdict.harm()).isEqualTo(Verdict.Harm.SET_BACK);
     }
 
     /** Whatever the evidence, and wherever a run stops, the next one ends with the same single row or none. */

@@ -1,0 +1,33 @@
+# `recover` applied a patch to an older row
+
+## Found by
+
+A model testing the operator's tools.
+
+## How it showed
+
+Two disks of three were lost, and the third had a bad block with an item's second put, `owner=bob`. Its log had a later patch, `paid=true where owner=bob`. After `recover` the item had
+`owner=alice` and `paid=true`, a state that it never had, under the patch's version. It was on no list.
+
+## Cause
+
+A patch changes whatever older row it finds. On sound ground that is the right one. In a rebuild, a row of an older run or of a lending copy may stand in for the lost one. The result then had the home's version,
+so the comparison saw no harm.
+
+The twin needs no bad block: a home repeats a patch that it has as pending, on ground that was revived from a copy which lacks the write before it.
+
+## Fix
+
+From cluster version 2 a patch names its **base**, the version that it changes. The rebuild leaves out a patch that finds an older row, and the comparison does not leave such a patch to its home.
+The item keeps a state that it did have, and is listed as set back. A patch without a base is trusted only on ground that has not gone back, or outside bad blocks, or on a row that the log itself has put.
+
+The first idea was that last rule alone. It gives up every patch at the keys of a bad block, though most rows there are right.
+The first build counted a condition's check as a write of the version that it checks. The test at cluster version 1 showed the twin by itself, as a home logs late that a change is done.
+
+## Cost
+
+Ten bytes in the step of a patch, and three in a home's batch. At cluster version 1, a recovery may set back a patch that it could have kept, and lists it.
+
+## Test
+
+`PatchedLoanScenarioTest`, at both cluster versions, and `VerdictTest.aPendingPatchIsNotLeftToChangeAnOlderVersionThanItsBase`.
