@@ -37,6 +37,8 @@ public final class Calls {
     private final Map<Link, String> callers = new HashMap<>();
     private String ownAddress = "";
     private Link.@Nullable Handler requests;
+    private Consumer<Link> onClosed = link -> {};
+    private Consumer<Message> onNews = message -> {};
     private long lastCall;
     private long cluster;
     private boolean sweeping;
@@ -63,6 +65,12 @@ public final class Calls {
      * packets, since each direction's data acknowledges the other's. Returns the handler for accepted links.
      */
     public Link.Handler serve(String ownAddress, Link.Handler requests) {
+        return serve(ownAddress, requests, link -> {});
+    }
+
+    /** {@code onClosed} is given each link, accepted or dialled, once no more requests can come on it. */
+    public Link.Handler serve(String ownAddress, Link.Handler requests, Consumer<Link> onClosed) {
+        this.onClosed = onClosed;
         this.ownAddress = ownAddress;
         this.requests = requests;
         loop.schedule(IDLE_NANOS, this::closeIdle);
@@ -91,6 +99,8 @@ public final class Calls {
                 Connection adopted = accepted.remove(link);
                 if (adopted != null) {
                     adopted.closed(link, reason);
+                } else {
+                    onClosed.accept(link);
                 }
             }
         };
@@ -115,6 +125,11 @@ public final class Calls {
         Connection connection = new Connection(address, link);
         connections.put(address, connection);
         accepted.put(link, connection);
+    }
+
+    /** For a client: takes what servers of its cluster send unasked. */
+    public void onNews(Consumer<Message> onNews) {
+        this.onNews = onNews;
     }
 
     /** Names the cluster in every later message. */
@@ -347,6 +362,9 @@ public final class Calls {
                 requests.received(link, message);
                 return;
             }
+            if (message.getCall() == 0 && cluster != 0 && message.getCluster() == cluster) {
+                onNews.accept(message);
+            }
             Call call = calls.remove(message.getCall());
             if (call == null) {
                 return;
@@ -370,6 +388,7 @@ public final class Calls {
                     .toList()
                     .forEach(id -> fail(id, reason));
             unsent.clear();
+            onClosed.accept(link);
         }
     }
 }

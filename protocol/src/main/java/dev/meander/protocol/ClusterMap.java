@@ -89,6 +89,14 @@ public final class ClusterMap {
         return servers.values().stream().map(Listed::server).toList();
     }
 
+    /** Those that have changed after this position. */
+    public List<Server> serversSince(long since) {
+        return changes.tailMap(since, false).values().stream()
+                .filter(Server.class::isInstance)
+                .map(Server.class::cast)
+                .toList();
+    }
+
     /** Without those that are gone. */
     public int serverCount() {
         return serverCount;

@@ -15,6 +15,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.cluster.ClusterService;
 import dev.meander.server.cluster.Host;
+import dev.meander.server.cluster.MapService;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
@@ -68,6 +69,7 @@ public final class Node {
     private final Replicas replicas;
     private final NodeHost host;
     private final ClusterService cluster;
+    private final MapService maps;
     private final Reception reception;
     private final Queries queries;
 
@@ -123,13 +125,14 @@ public final class Node {
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host);
+        this.maps = new MapService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
     }
 
     public void start() {
         network.listen(
                 config.listen(),
-                services.calls().serve(config.advertise(), this::receive),
+                services.calls().serve(config.advertise(), this::receive, maps::closed),
                 config.settings().queryThreads(),
                 this::serveReadsOn);
         if (host.cluster() == 0 && config.found()) {
@@ -220,6 +223,7 @@ public final class Node {
         drops.tick(loop.nanos());
         relay.tick(loop.nanos());
         cluster.tick();
+        maps.tick();
         reception.setCluster(shownCluster());
         reception.setWhyNoReads(replicas.rollback.isStuck() ? replicas.whyStuck() : null);
     }
@@ -269,8 +273,7 @@ public final class Node {
                 replicas.receive(message.getPeer());
             }
             case SNAPSHOT -> replicas.receive(message.getSnapshot(), reply);
-            case MAP ->
-                reply.accept(Message.newBuilder().setMapReply(services.map().changesSince(message.getMap())));
+            case MAP -> maps.handle(message, reply);
             case CONTROL -> cluster.handle(reply.link(), message);
             case RECOVERY -> {
                 if (message.getRecovery().hasVouch()) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the map current, off the path of every call. It stays with one source, because only that server can say what is
- * new since the last time; a change of source costs the whole map.
+ * new since the last time; a change of source costs the whole map. Every server that it has asked tells it at once of
+ * changes among the servers.
  */
 public final class MapFeed {
     private static final long POLL_NANOS = 2_000_000_000L;
@@ -76,6 +77,7 @@ public final class MapFeed {
     void start() {
         source = contacts.current < 0 ? loop.random().nextInt(seeds.size()) : contacts.current;
         newsNanos = loop.nanos();
+        calls.onNews(this::heard);
         ask();
         schedulePoll();
     }
@@ -234,10 +236,22 @@ public final class MapFeed {
             newsNanos = loop.nanos();
         }
         if (replaced || reply.getServersCount() > 0) {
-            (replaced ? map.servers() : reply.getServersList())
-                    .forEach(server -> peers.learn(Objects.requireNonNull(map.server(server.getId()))));
-            listSources(address);
+            serversChanged(replaced ? map.servers() : reply.getServersList(), address);
         }
+    }
+
+    private void heard(Message news) {
+        List<Server> changed = news.getMapReply().getServersList();
+        if (!changed.isEmpty()) {
+            changed.forEach(map::learn);
+            serversChanged(changed, source());
+            contacts = new Contacts(sources, source);
+        }
+    }
+
+    private void serversChanged(List<Server> changed, String current) {
+        changed.forEach(server -> peers.learn(Objects.requireNonNull(map.server(server.getId()))));
+        listSources(current);
     }
 
     /**
