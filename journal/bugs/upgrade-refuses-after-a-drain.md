@@ -1,6 +1,4 @@
-# `upgrade` goes on asking for a drain that has been done
-
-This is open.
+# `upgrade` went on asking for a drain that had been done
 
 ## Found by
 
@@ -12,12 +10,16 @@ A model testing the operator's tools.
 
 ## Cause
 
-By reading: it waits for a drained server until the roster writes that off. The wait may be right, since the server could return with the old release.
+It waited for every server that holds a name, and a drained one does until the roster writes it off.
 
-## Left to try
+## Fix
 
-Nothing was attempted. The message could at least say for how long it must still wait.
+It leaves out a server that is silent, is being drained and holds no replica. If that one returns with the old release it exits with 2, and no range misses it.
+
+## Cost
+
+None.
 
 ## Test
 
-None yet.
+`UpgradeScenarioTest`.

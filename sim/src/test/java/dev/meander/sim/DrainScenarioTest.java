@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
 import dev.meander.wire.Message;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Once a drain has said that a server can be switched off, nothing but a cancel gives it data. */
@@ -56,6 +58,30 @@ class DrainScenarioTest extends Servers {
         assertThat(ask(order).getFailure().getMessage()).contains("cancelled");
         world.runFor(5 * SECONDS);
         assertThat(status(asked).getNodes(3).getState()).isEqualTo("up");
+    }
+
+    /** So the answer holds whatever becomes of the leader. */
+    @Test
+    void aCancelIsAnsweredOnceItIsCommitted() {
+        drain();
+        assertThat(ask(cancel()).getControlReply().getDrain().getDone()).isTrue();
+        ours.forEach(Started::stop);
+        IntStream.range(0, 4).forEach(i -> ours.get(i).run(computer("a" + i)));
+        world.runFor(10 * SECONDS);
+        assertThat(status(asked).getNodes(3).getState()).isEqualTo("up");
+    }
+
+    @Test
+    void aCancelRightAfterTheDrainUndoesIt() {
+        IntStream.range(0, 4).forEach(i -> network.lag(computer("a" + i), 100 * MILLIS));
+        ask(DrainRequest.newBuilder().setName("n3"));
+        assertThat(ask(cancel()).hasFailure()).isFalse();
+        world.runFor(5 * SECONDS);
+        assertThat(status(asked).getNodes(3).getState()).isEqualTo("up");
+    }
+
+    private static DrainRequest.Builder cancel() {
+        return DrainRequest.newBuilder().setName("n3").setCancel(true);
     }
 
     private Message ask(DrainRequest.Builder order) {

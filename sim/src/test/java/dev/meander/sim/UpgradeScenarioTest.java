@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.Versions;
+import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
@@ -244,6 +247,30 @@ class UpgradeScenarioTest {
                 .hasSize(2)
                 .contains("Servers differ in range.max-items: 5000 on n3; the default on n1, n2.");
         assertThat(status().getProblemsList()).isEmpty();
+    }
+
+    @Test
+    void theSwitchDoesNotWaitForADeadServerThatHasBeenDrained() {
+        form(1, 4, 3, Map.of("repair.after-ms", "600000"));
+        cluster.machines.subList(0, 3).forEach(machine -> restart(machine, NEW));
+        Machine dead = cluster.machines.getLast();
+        dead.stop(true);
+        assertThat(upgrade()).contains("n4", "drain them");
+
+        var _ = client.client.drain("n4");
+        cluster.await(
+                "the drain",
+                60,
+                () -> cluster.ranges(Span.ALL).stream()
+                        .flatMap(range -> Wire.replicas(range.getMembers()).stream())
+                        .allMatch(replica -> cluster.running().stream()
+                                .anyMatch(machine -> machine.host().self().getId() == Ids.nodeOf(replica))));
+        world.runFor(2 * SECONDS);
+
+        assertThat(upgrade()).isEqualTo("version " + NEW.newest());
+        dead.start();
+        world.runFor(10 * SECONDS);
+        assertThat(refusals).hasSize(1);
     }
 
     private void form(long seed, int servers, int zones, Map<String, String> settings) {

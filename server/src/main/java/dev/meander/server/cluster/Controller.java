@@ -60,7 +60,7 @@ final class Controller {
         epoch = host.loop().random().nextLong();
         roster = new Roster(host);
         clocks = new ClockSurvey(host);
-        upgrade = new Upgrade(host, roster);
+        upgrade = new Upgrade(host, roster, this::isDrained);
         ledger = new Ledger(host, policy);
         planning = new Planning(host, policy, roster, ledger, executeHere);
         statuses = new Statuses(host, roster, ledger, planning::settled);
@@ -79,7 +79,7 @@ final class Controller {
                         join(request.getJoin().getServer(), request.getJoin().getSetup()));
             case REPORT -> reply.accept(report(request.getReport()));
             case STATUS -> statuses.answer(request.getStatus(), reply);
-            case DRAIN -> reply.accept(drain(request.getDrain()));
+            case DRAIN -> drain(request.getDrain(), reply);
             case UPGRADE -> reply.accept(upgrade.answer());
             case LAYOUT -> layout(request.getLayout(), reply);
             case ORDERS, BODY_NOT_SET ->
@@ -146,38 +146,67 @@ final class Controller {
         return answered(ControlReply.newBuilder().setReport(reply));
     }
 
-    private Message drain(DrainRequest request) {
+    /** Answers once the wanted state is committed, and no other is on its way. */
+    private void drain(DrainRequest request, Consumer<Message> reply) {
+        roster.refresh();
         Server server = roster.named(request.getName());
         if (server == null) {
-            return failed(Failure.Code.INVALID, "no server is named " + request.getName());
+            reply.accept(failed(Failure.Code.INVALID, "no server is named " + request.getName()));
+            return;
+        }
+        Message unlogged = failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader");
+        Consumer<Boolean> again = applied -> {
+            if (applied) {
+                drain(request, reply);
+            } else {
+                reply.accept(unlogged);
+            }
+        };
+        if (roster.awaitChange(server, again)) {
+            return;
         }
         Server.State wanted = request.getCancel() ? Server.State.ACTIVE : Server.State.DRAINING;
-        int left = replicasOn(server);
-        long revision = request.getRevision() == 0 ? server.getRevision() : request.getRevision();
-        if (server.getState() != wanted) {
-            if (revision != server.getRevision()) {
-                return failed(
-                        Failure.Code.CONFLICT,
-                        "the drain of " + server.getName()
-                                + " has been cancelled, or the server has changed meanwhile");
-            }
-            long others = roster.activeBesides(server);
-            if (wanted == Server.State.DRAINING && others < policy.minReplicas()) {
-                return failed(
-                        Failure.Code.CONFLICT,
-                        "draining " + server.getName() + " would leave " + others + " servers, and each range needs "
-                                + policy.minReplicas() + "; add a server first");
-            }
-            roster.propose(server.toBuilder().setState(wanted));
+        if (server.getState() == wanted) {
+            reply.accept(answered(ControlReply.newBuilder()
+                    .setDrain(DrainReply.newBuilder()
+                            .setReplicasLeft(replicasOn(server))
+                            // The client sends it back, which a server of 0.3.0 would refuse.
+                            .setRevision(host.version().current() > 1 ? server.getRevision() : 0)
+                            .setDone(request.getCancel() || isDrained(server)))));
+            return;
         }
-        // Just after the change, a move towards the server may be ordered and not show yet.
-        boolean drained = left == 0 && host.loop().nanos() - roster.changedNanos() > Timing.SECOND;
-        return answered(ControlReply.newBuilder()
-                .setDrain(DrainReply.newBuilder()
-                        .setReplicasLeft(left)
-                        // The client sends it back, which a server of 0.3.0 would refuse.
-                        .setRevision(host.version().current() > 1 ? revision : 0)
-                        .setDone(server.getState() == wanted && (request.getCancel() || drained))));
+        Message refusal = refusal(request, server);
+        if (refusal != null) {
+            reply.accept(refusal);
+            return;
+        }
+        roster.propose(server.toBuilder().setState(wanted));
+        if (!roster.awaitChange(server, again)) {
+            reply.accept(unlogged);
+        }
+    }
+
+    private @Nullable Message refusal(DrainRequest request, Server server) {
+        if (request.getRevision() != 0 && request.getRevision() != server.getRevision()) {
+            return failed(
+                    Failure.Code.CONFLICT,
+                    "the drain of " + server.getName() + " has been cancelled, or the server has changed meanwhile");
+        }
+        long others = roster.activeBesides(server);
+        if (!request.getCancel() && others < policy.minReplicas()) {
+            return failed(
+                    Failure.Code.CONFLICT,
+                    "draining " + server.getName() + " would leave " + others + " servers, and each range needs "
+                            + policy.minReplicas() + "; add a server first");
+        }
+        return null;
+    }
+
+    private boolean isDrained(Server server) {
+        return server.getState() == Server.State.DRAINING
+                && replicasOn(server) == 0
+                // Just after the change, a move towards the server may be ordered and not show yet.
+                && host.loop().nanos() - roster.changedNanos() > Timing.SECOND;
     }
 
     /** A gap in the map counts as one more, since the range there may be on the server. */

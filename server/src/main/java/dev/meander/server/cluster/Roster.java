@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,9 @@ final class Roster {
     private final Map<String, Server> byName = new HashMap<>();
     private final Map<Long, Proposal> proposals = new HashMap<>();
     private final Map<String, Proposal> claims = new HashMap<>();
+    /** By node: who waits for its last proposal, until that is applied or lost. */
+    private final Map<Long, List<Consumer<Boolean>>> logging = new HashMap<>();
+
     private long changedNanos;
     private int up;
     private double work;
@@ -192,6 +196,12 @@ final class Roster {
         Server holder = named(name);
         Member member = holder == null ? null : members.get(holder.getId());
         return member != null && member.heard;
+    }
+
+    /** Whether it has not reported for a whole silence, of this leader's time. */
+    boolean isSilent(Server server) {
+        Member member = members.get(server.getId());
+        return member != null && host.loop().nanos() - member.heardNanos >= Timing.silence(host.map());
     }
 
     /** Every server that was ever listed, also those that are gone. */
@@ -407,6 +417,7 @@ final class Roster {
     }
 
     /** May be lost, so callers repeat it. A server that is proposed as gone is never proposed as anything else. */
+    @SuppressWarnings("ReferenceEquality") // the very same list
     void propose(Server.Builder server) {
         long now = host.loop().nanos();
         Proposal last = proposals.get(server.getId());
@@ -428,6 +439,17 @@ final class Roster {
         Server next = server.setRevision((revision / REVISION_STEP + 1) * REVISION_STEP)
                 .build();
         proposals.put(next.getId(), new Proposal(next, now));
-        host.propose(Command.newBuilder().setEnroll(next), applied -> {});
+        List<Consumer<Boolean>> waiters = new ArrayList<>();
+        logging.put(next.getId(), waiters);
+        host.propose(Command.newBuilder().setEnroll(next), applied -> {
+            logging.computeIfPresent(next.getId(), (_, latest) -> latest == waiters ? null : latest);
+            waiters.forEach(waiter -> host.loop().execute(() -> waiter.accept(applied)));
+        });
+    }
+
+    /** False if no change of the server is on its way into the log. Otherwise {@code then} is told whether it got there. */
+    boolean awaitChange(Server server, Consumer<Boolean> then) {
+        List<Consumer<Boolean>> waiters = logging.get(server.getId());
+        return waiters != null && waiters.add(then);
     }
 }

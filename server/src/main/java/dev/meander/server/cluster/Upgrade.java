@@ -7,6 +7,7 @@ import dev.meander.wire.ControlReply;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Report;
+import dev.meander.wire.Server;
 import dev.meander.wire.UpgradeReply;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 final class Upgrade {
     private final Host host;
     private final Roster roster;
+    private final Predicate<Server> drained;
 
     /** When the present run of requests began, and when it counts as given up. */
     private long askedNanos;
@@ -26,7 +28,8 @@ final class Upgrade {
     /** By node: its last report was made after this instant, since it names the answer that was given then. */
     private final Map<Long, Long> madeAfterNanos = new HashMap<>();
 
-    Upgrade(Host host, Roster roster) {
+    Upgrade(Host host, Roster roster, Predicate<Server> drained) {
+        this.drained = drained;
         this.host = host;
         this.roster = roster;
     }
@@ -42,7 +45,10 @@ final class Upgrade {
         long silence = Timing.silence(host.map());
         askedNanos = now < lapsesNanos ? askedNanos : now;
         lapsesNanos = now + silence;
-        List<Roster.Heard> servers = roster.lastHeard();
+        // One that is drained and switched off holds nothing. If it returns with an old release, it stops.
+        List<Roster.Heard> servers = roster.lastHeard().stream()
+                .filter(heard -> !(roster.isSilent(heard.server()) && drained.test(heard.server())))
+                .toList();
         // A report that was made earlier, whenever it came, may be from a process that one of an older release has
         // replaced.
         List<String> unheard = names(
