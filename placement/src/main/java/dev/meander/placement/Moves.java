@@ -65,11 +65,13 @@ final class Moves {
 
     void start(Piece piece) {
         boolean splitsFirst = piece.stored > 1 && piece.state.ageMillis() < SPLIT_FIRST_MILLIS;
-        if (!needsRepair(piece) && (piece.weakened() || splitsFirst)) {
-            return;
-        }
         Site remove = piece.now.size() < piece.goal.size() ? null : toRemove(piece);
         Site add = piece.now.size() > piece.goal.size() ? null : toAdd(piece, remove);
+        // A silent voter may be away for as long as its zone. Replacing another leaves the group no weaker.
+        boolean drains = add != null && remove != null && remove.standing == Site.Standing.DRAINING;
+        if (!needsRepair(piece) && ((piece.weakened() && !drains) || splitsFirst)) {
+            return;
+        }
         if (add != null && !reserve(piece, add)) {
             return;
         }

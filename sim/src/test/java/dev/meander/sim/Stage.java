@@ -22,6 +22,7 @@ import dev.meander.sim.world.World;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,12 @@ final class Stage {
                 servers,
                 new Settings(settings),
                 machine -> machine.install(new Versions(1, version), _ -> {}, (_, _) -> {}));
+    }
+
+    /** With one letter for each server's zone. */
+    static Stage inZones(long seed, String zones) {
+        Iterator<String> next = List.of(zones.split("")).iterator();
+        return new Stage(seed, zones.length(), new Settings(Map.of()), machine -> machine.setZone(next.next()));
     }
 
     static Name bike(int number) {

@@ -83,6 +83,20 @@ public final class WallClock {
         }
     }
 
+    /**
+     * Like {@link #learn}, with what other servers have kept since most clocks were last heard. It is taken only for want
+     * of better. Their machines may have been paused meanwhile, so it is doubted as after a leap.
+     */
+    public void learnSecondHand(long earliest, long latest, long sinceNanos) {
+        if (!isCurrent()) {
+            long now = loop.nanos();
+            bounds = new Bounds(earliest, new Bounds(earliest, latest, sinceNanos).at(now).latest, now);
+            vague = false;
+            doubtedUntilNanos = OptionalLong.of(now + SURVEY_NANOS);
+            wantedNanos = isCurrent() ? OptionalLong.empty() : wantedNanos;
+        }
+    }
+
     /** After {@link #learn}: has the lead that came with the bounds saved, and the time, if that is news. */
     public void remember(ClockLead lead) {
         Bounds known = bounds;

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * wrong. So among any readings, once that many of the highest are set aside, the next is no higher than some right one;
  * and likewise from below. The times that the servers have <em>kept</em> on their monotonic clocks are bounded in the
  * same way, and show {@link Leaps}.
+ *
+ * <p>While most servers are silent, as when a large zone is out, the others' wall clocks prove nothing. A server that
+ * restarts then is given the time that the others have kept.
  */
 final class ClockSurvey {
     /** Sorting a thousand readings for each of a thousand reports would be felt. */
@@ -39,6 +42,9 @@ final class ClockSurvey {
     /** Likewise, of the servers that knew the time. */
     private final Map<Long, Bounds> kept = new HashMap<>();
 
+    /** Those among them who trusted that time at their last report. */
+    private final Set<Long> trusting = new HashSet<>();
+
     /** Likewise, by what they have saved, of those whose machines have not booted since. */
     private final Map<Long, Bounds> carried = new HashMap<>();
 
@@ -52,6 +58,7 @@ final class ClockSurvey {
 
     private long retiredNanos;
     private @Nullable Bounds agreed;
+    private @Nullable Bounds keptByFew;
 
     ClockSurvey(Host host) {
         this.host = host;
@@ -66,6 +73,11 @@ final class ClockSurvey {
         readings.put(node, bounds(report.getTime()));
         if (report.hasKeptTime()) {
             kept.put(node, bounds(report.getKeptTime()));
+        }
+        if (report.getTrustsKeptTime()) {
+            trusting.add(node);
+        } else {
+            trusting.remove(node);
         }
         savedLeads.put(node, report.getRemembered().getLead());
         if (report.hasRememberedMsAgo()) {
@@ -93,6 +105,11 @@ final class ClockSurvey {
                 reply.setLead(host.clockLead());
             }
         }
+        if (keptByFew != null) {
+            reply.getKeptTimeBuilder()
+                    .setEarliestMs(keptByFew.at(now).earliest())
+                    .setLatestMs(keptByFew.at(now).latest());
+        }
         return reply;
     }
 
@@ -115,6 +132,11 @@ final class ClockSurvey {
         }
         List<Long> servers =
                 listed.stream().filter(node -> !retired.contains(node)).toList();
+        List<Long> reporting = servers.stream()
+                .filter(node -> readings.containsKey(node)
+                        && nowNanos - readings.get(node).nanos() < silence)
+                .toList();
+        keptByFew = reporting.size() > mayBeWrong(servers) ? null : keptByAll(reporting, nowNanos);
         Bounds wall = most(readings, servers, nowNanos);
         if (wall == null) {
             return null;
@@ -125,6 +147,18 @@ final class ClockSurvey {
                 byMost == null ? most(carried, servers, nowNanos) : byMost,
                 byMost == null ? heard(savedTimes, servers, nowNanos) : List.of(),
                 savedLeads.values());
+    }
+
+    /** Right if any of them is. */
+    private @Nullable Bounds keptByAll(List<Long> servers, long nowNanos) {
+        return heard(kept, servers.stream().filter(trusting::contains).toList(), nowNanos).stream()
+                .reduce((one, other) -> new Bounds(
+                        Math.min(one.earliest(), other.earliest()), Math.max(one.latest(), other.latest()), nowNanos))
+                .orElse(null);
+    }
+
+    private static int mayBeWrong(List<Long> servers) {
+        return (servers.size() - 1) / 2;
     }
 
     /** None while the map has a gap, since the range there may be on any of them. */
@@ -151,7 +185,7 @@ final class ClockSurvey {
 
     private static @Nullable Bounds most(Map<Long, Bounds> byNode, List<Long> servers, long nowNanos) {
         List<Bounds> heard = heard(byNode, servers, nowNanos);
-        int wrong = (servers.size() - 1) / 2;
+        int wrong = mayBeWrong(servers);
         if (heard.size() <= wrong) {
             return null;
         }

@@ -42,6 +42,8 @@ final class Reporter {
     /** The time that it had kept until then, if it knew any. */
     private @Nullable TimeBounds kept;
 
+    private boolean trustsKept;
+
     /** What it had saved of that time then. */
     private Report recalled = Report.getDefaultInstance();
 
@@ -108,7 +110,7 @@ final class Reporter {
                 report.setTime(reading).setTimeEpoch(epoch).mergeFrom(recalled);
             }
             if (kept != null) {
-                report.setKeptTime(kept);
+                report.setKeptTime(kept).setTrustsKeptTime(trustsKept);
             }
             long wallMillis = host.loop().wallMicros() / 1000;
             dueNanos = now + Timing.report(host.map());
@@ -132,6 +134,10 @@ final class Reporter {
         mutedNanos = answeredNanos + Timing.rest(host.map(), answeredNanos - sentNanos);
         recalled = host.wallClock().saved.recall();
         learnTime(reply.getTime(), sentNanos, sentMillis);
+        if (reply.hasKeptTime()) {
+            TimeBounds peers = reply.getKeptTime();
+            host.wallClock().learnSecondHand(peers.getEarliestMs(), peers.getLatestMs(), sentNanos);
+        }
         if (reply.hasLead()) {
             host.wallClock().remember(reply.getLead());
         }
@@ -164,6 +170,7 @@ final class Reporter {
                         .setEarliestMs(own.earliest())
                         .setLatestMs(own.latest())
                         .build();
+        trustsKept = host.wallClock().isCurrent();
         if (told.getEarliestMs() > 0) {
             host.wallClock().learn(told.getEarliestMs(), told.getLatestMs(), sentNanos);
         }

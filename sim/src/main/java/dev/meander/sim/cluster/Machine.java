@@ -133,24 +133,22 @@ public final class Machine {
     public void install(Versions build, Consumer<Machine> onStart, BiConsumer<Machine, String> onRefusal) {
         this.onStart = onStart;
         this.onRefusal = onRefusal;
-        reconfigure(config.found(), config.settings(), build);
+        reconfigure(zone(), config.found(), config.settings(), build);
     }
 
     /** For its later starts, none of which founds a cluster. */
     public void configure(Settings settings) {
-        reconfigure(false, settings, config.versions());
+        reconfigure(zone(), false, settings, config.versions());
     }
 
-    private void reconfigure(boolean found, Settings settings, Versions build) {
+    /** From its next start. */
+    public void setZone(String zone) {
+        reconfigure(zone, config.found(), config.settings(), config.versions());
+    }
+
+    private void reconfigure(String zone, boolean found, Settings settings, Versions build) {
         config = new NodeConfig(
-                config.name(),
-                config.zone(),
-                config.listen(),
-                config.advertise(),
-                config.join(),
-                found,
-                settings,
-                build);
+                config.name(), zone, config.listen(), config.advertise(), config.join(), found, settings, build);
     }
 
     /** Pauses the running process until the result is run. */

@@ -1,0 +1,76 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A zone is out, and its replicas are not replaced for half an hour. */
+class ZoneOutageScenarioTest {
+    private static final long DAY = 24 * 3600 * SECONDS;
+    private static final int ITEMS = 30;
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 0", "true, -1", "false, -1"})
+    void serversThatRestartWhileMostAreOutLearnTheTimeFromOneThatKeptIt(boolean leaderStays, int daysWrong) {
+        Stage stage = Stage.inZones(1, "aaabc");
+        List<Machine> left = stage.cluster.machines.subList(3, 5);
+        stage.lead(Key.CONTROL, left.getFirst());
+        stage.world.runFor(5 * SECONDS);
+        stage.cluster.machines.subList(0, 3).forEach(machine -> machine.stop(true));
+        stage.world.runFor(70 * SECONDS);
+        for (Machine machine : leaderStays ? left.reversed() : left) {
+            machine.computer.jumpWallClock(daysWrong * DAY);
+            machine.stop(false);
+            machine.start();
+            stage.world.runFor(15 * SECONDS);
+        }
+
+        for (int number = 0; number < ITEMS; number++) {
+            Details details = new Details(null, Map.of(), 20_000, List.of());
+            Edit edit = new Edit(bike(number), stage.town.place(), 0, Condition.NONE, details);
+            assertThat(stage.client.writeNow(edit).error()).isNull();
+        }
+        stage.world.runFor(19 * SECONDS);
+        assertThat(count(stage)).isEqualTo(ITEMS);
+        // Late by up to a tenth of the outage.
+        stage.world.runFor((1 + 5 + 14) * SECONDS);
+        assertThat(count(stage)).isZero();
+    }
+
+    @Test
+    void aDrainGoesOn() {
+        Stage stage = Stage.inZones(1, "aabbc");
+        stage.populate(ITEMS);
+        stage.cluster.machines.subList(0, 2).forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * SECONDS);
+        Machine drained = stage.cluster.machines.get(2);
+        assertThat(drained.ranges()).isNotEmpty();
+
+        var _ = stage.client.client.drain(drained.toString());
+
+        stage.cluster.await("the drain", 60, () -> drained.ranges().isEmpty());
+        drained.stop(true);
+        assertThat(count(stage)).isEqualTo(ITEMS);
+        stage.populate(ITEMS);
+        stage.cluster.machines.subList(0, 2).forEach(Machine::start);
+        stage.finish();
+    }
+
+    private static int count(Stage stage) {
+        var result = stage.client.readNow(Question.search(stage.town.whole()));
+        assertThat(result.error()).isNull();
+        return result.hits().size();
+    }
+}
