@@ -1,8 +1,10 @@
 package dev.meander.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.MessageOrBuilder;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -339,9 +341,18 @@ public final class Calls {
             if (open) {
                 link.send(message);
             } else {
-                unsent.add(message);
+                unsent.add(copyOf(message));
             }
             return true;
+        }
+
+        /** As with {@link Link#send}, the message may wrap a buffer that its owner then reuses. */
+        private static Message copyOf(Message message) {
+            try {
+                return Message.parseFrom(message.toByteString());
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         @Override

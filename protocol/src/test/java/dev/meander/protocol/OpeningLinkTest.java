@@ -1,0 +1,82 @@
+package dev.meander.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class OpeningLinkTest implements Loop, Network, Link {
+    private final List<Handler> opening = new ArrayList<>();
+    private final List<String> sent = new ArrayList<>();
+
+    /** A write that times out meanwhile gives its array back to its caller. */
+    @Test
+    void aRequestThatWaitsForItsLinkKeepsTheBytesThatItHad() {
+        byte[] value = {'x'};
+        Message.Builder request = Message.newBuilder();
+        request.getWriteBuilder().addWritesBuilder().setValue(UnsafeByteOperations.unsafeWrap(value));
+        new Calls(this, this).call("n1:1", request, 1, reply -> {});
+
+        value[0] = 'y';
+        opening.forEach(handler -> handler.opened(this));
+
+        assertThat(sent).containsExactly("x");
+    }
+
+    @Override
+    public Link connect(String address, Handler handler) {
+        opening.add(handler);
+        return this;
+    }
+
+    @Override
+    public void send(Message message) {
+        sent.add(message.getWrite().getWrites(0).getValue().toStringUtf8());
+    }
+
+    @Override
+    public boolean writable() {
+        return true;
+    }
+
+    @Override
+    public Access access() {
+        return Access.WRITE;
+    }
+
+    @Override
+    public RemoteClock remoteClock() {
+        return new RemoteClock();
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void listen(String address, Handler handler) {}
+
+    @Override
+    public long nanos() {
+        return 0;
+    }
+
+    @Override
+    public long wallMicros() {
+        return 0;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return RandomGenerator.getDefault();
+    }
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+}
