@@ -155,7 +155,6 @@ class SuspendScenarioTest {
                 .allMatch(result -> result.error() == null && result.hits().isEmpty());
     }
 
-    /** Their causal clocks begin anew, so by those the lease is still running. */
     @Test
     void witnessesThatHaveRestartedTogetherObjectToo() {
         Stage stage = new Stage(1, 4, Map.of());
@@ -170,25 +169,127 @@ class SuspendScenarioTest {
         stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
         stage.put(bike(0), SYDNEY);
         stage.world.runFor(5 * SECONDS);
-        List<Machine> rest = stage.cluster.machines.stream()
-                .filter(machine -> machine != sleeper)
-                .toList();
-        rest.forEach(machine -> machine.stop(false));
-        rest.forEach(Machine::start);
+        restartAllBut(stage, sleeper, false);
         stage.world.runFor(8 * SECONDS);
         resume.run();
 
+        assertNothingAtParis(stage, reader);
+    }
+
+    /** Their logs hang before they lose power, so their causal clocks resume from long before the lease. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aWitnessThatHasRestartedSinceALeaseWasAskedForDoesNotConfirmIt(long seed) {
+        Stage stage = new Stage(seed, 4, Map.of());
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(30 * SECONDS);
+        Machine sleeper =
+                stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).getLast();
+        SimClient reader = stage.cluster.addClient(options -> options);
+        Runnable mend = hangDisks(stage);
+        warmUp(stage, reader);
+
+        Runnable resume = suspend(sleeper.computer, reader.computer);
+        stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
+        mend.run();
+        restartAllBut(stage, sleeper, true);
+        stage.world.runFor(8 * SECONDS);
+        stage.put(bike(0), SYDNEY);
+        resume.run();
+
+        assertNothingAtParis(stage, reader);
+    }
+
+    /** That peer may have forgotten when it backed a lease, and a witness that has slept would take its time from it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aServersTokenChangesWhenItMeetsAPeerThatHasRestarted(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        Machine restarted = stage.cluster.machines.getFirst();
+        Set<Long> tokens = new HashSet<>();
+        stage.cluster.network.tap((from, _, message) -> {
+            if (from != restarted.computer && message.getPing().getWitness() != 0) {
+                tokens.add(message.getPing().getToken());
+            }
+        });
+        warmUp(stage, stage.client);
+        Set<Long> before = Set.copyOf(tokens);
+
+        restarted.stop(false);
+        restarted.start();
+        stage.rest();
+        tokens.clear();
+        warmUp(stage, stage.client);
+
+        assertThat(tokens).isNotEmpty().doesNotContainAnyElementsOf(before);
+    }
+
+    /** No disk syncs for 20 s, nor until what it returns is run. */
+    private static Runnable hangDisks(Stage stage) {
+        long usual = stage.cluster.machines.getFirst().drive.syncNanos;
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 600 * SECONDS);
+        stage.world.runFor(20 * SECONDS);
+        return () -> stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = usual);
+    }
+
+    /** For a second, since stale answers wait for the reader's links to restarted servers. */
+    private static void assertNothingAtParis(Stage stage, SimClient reader) {
         List<Result> answers = new ArrayList<>();
         for (int i = 0; i < 200; i++) {
             reader.read(AT_PARIS, Pace.EAGER, answers::add);
             stage.world.runFor(5 * MILLIS);
         }
         stage.cluster.await("the answers", 20, () -> answers.size() == 200);
-        KnownIssue.shows(
-                "answers with an item that has left",
-                () -> assertThat(answers)
-                        .as("answers with an item that has left")
-                        .allMatch(result -> result.hits().isEmpty()));
+        assertThat(answers)
+                .as("answers with an item that has left")
+                .allMatch(result -> result.hits().isEmpty());
+    }
+
+    private static void restartAllBut(Stage stage, Machine sleeper, boolean powerLoss) {
+        List<Machine> rest = stage.cluster.machines.stream()
+                .filter(machine -> machine != sleeper)
+                .toList();
+        rest.forEach(machine -> machine.stop(powerLoss));
+        rest.forEach(Machine::start);
+    }
+
+    /** Only the restarted servers' causal clocks can show how long the stream has slept. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aStreamThatSleptThroughARestartOfTheOtherServersStillFindsWhatMoved(long seed) {
+        Stage stage = new Stage(seed, 4, Map.of());
+        List<Point> places = sortedPlaces(stage);
+        for (int i = 0; i < places.size(); i++) {
+            stage.put(bike(i), places.get(i));
+        }
+        stage.world.runFor(60 * SECONDS);
+        Machine sleeper =
+                stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).getLast();
+        SimClient reader = stage.cluster.addClient(options -> options.withPageBytes(50));
+        Runnable rejoin = stage.cluster.network.separate(List.of(reader.computer), others(stage, sleeper));
+        Question town = Question.search(stage.town.whole());
+        assertThat(reader.readNow(town).hits()).hasSize(60);
+        List<Result> results = new ArrayList<>();
+        reader.read(town.as(Kind.STREAM), new Pace(100 * MILLIS, 0), results::add);
+        stage.world.runFor(150 * MILLIS);
+
+        Runnable resume = suspend(reader.computer, sleeper.computer);
+        Runnable reconnect = stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
+        for (int i = 1; i < places.size(); i++) {
+            stage.put(bike(i), places.getFirst());
+        }
+        stage.world.runFor(4 * SECONDS);
+        restartAllBut(stage, sleeper, false);
+        stage.world.runFor(8 * SECONDS);
+        assertThat(results).isEmpty();
+        rejoin.run();
+        resume.run();
+        stage.cluster.await("the stream's end", 30, () -> !results.isEmpty());
+        reconnect.run();
+
+        assertThat(results.getFirst().hits()).hasSize(60);
+        stage.finish();
     }
 
     @Test

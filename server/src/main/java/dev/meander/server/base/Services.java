@@ -18,7 +18,8 @@ public record Services(
         Counters counters,
         ClusterVersion version,
         WallClock wallClock,
-        SharedLock layout) {
+        SharedLock layout,
+        WitnessTokens tokens) {
     public Services(
             long node,
             Loop loop,
@@ -28,7 +29,18 @@ public record Services(
             VersionClock clock,
             Counters counters,
             ClusterVersion version) {
-        this(node, loop, calls, map, settings, clock, counters, version, new WallClock(loop), new SharedLock());
+        this(
+                node,
+                loop,
+                calls,
+                map,
+                settings,
+                clock,
+                counters,
+                version,
+                new WallClock(loop),
+                new SharedLock(),
+                new WitnessTokens());
     }
 
     /** For people to read. */

@@ -33,7 +33,8 @@
  *   <li>A request is answered from a lease only if that is good by this server's clock, and also either was asked for
  *       after the request arrived or is good by the clock of a caller on another machine ({@link
  *       dev.meander.server.base.Arrival}). A lease from before the arrival must also be good by the {@link
- *       dev.meander.protocol.CausalClock} of half of the voters, this one included, which the caller asks.
+ *       dev.meander.protocol.CausalClock} of half of the voters, this one included, which the caller asks. One
+ *       counts only if neither it nor a peer of it has started since ({@link dev.meander.server.base.WitnessTokens}).
  *   <li>No entry is complete for a grant's having run out until a quorum has heard the leader since. Nor is a joint
  *       configuration left until it is complete.
  * </ol>
@@ -59,6 +60,7 @@
  * only makes them wait longer. A holder whose clock stands still would trust its lease for too long. But the leader's
  * causal clock is past the lease's end when it stops waiting, and by rule 7 so are a quorum's before anything is
  * acknowledged without the holder. Any half of the voters meets that quorum, so rule 6 catches it, whichever clocks have
- * stopped. Nothing depends on a tick or a timeout: those decide only when an election is tried.
+ * stopped. A restart takes a causal clock back to the last that was logged, which is why tokens must match too. Nothing
+ * depends on a tick or a timeout: those decide only when an election is tried.
  */
 package dev.meander.server.lease;

@@ -2,15 +2,19 @@ package dev.meander.server.query;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.Ids;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.SharedLock;
+import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.Replica;
 import dev.meander.wire.LeaseClaim;
+import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The locks of one read, from its start until it is closed, and the ranges that it would have to wait for. */
@@ -33,6 +37,9 @@ final class HeldRanges implements AutoCloseable {
 
     /** The leases from before the arrival, and the first of their ends by the causal clock. */
     private final LeaseClaim.Builder claim = LeaseClaim.newBuilder().setEndNanos(Long.MAX_VALUE);
+
+    /** When the oldest of them was asked for. */
+    private long claimAskedNanos = Long.MAX_VALUE;
 
     /** By the causal clock: when it began, or when one of its leases ended, if that is earlier. */
     private long readAtNanos;
@@ -77,6 +84,7 @@ final class HeldRanges implements AutoCloseable {
         readAtNanos = Math.min(readAtNanos, causalEnd);
         if (endNanos - replica.leaseNanos() <= arrival.nanos()) {
             claim.setEndNanos(Math.min(claim.getEndNanos(), causalEnd));
+            claimAskedNanos = Math.min(claimAskedNanos, endNanos - replica.leaseNanos());
             if (!claim.getGroupsList().contains(replica.descriptor().getMembers())) {
                 claim.addGroups(replica.descriptor().getMembers());
             }
@@ -89,14 +97,27 @@ final class HeldRanges implements AutoCloseable {
     }
 
     /** Tells the caller what it must have confirmed, and when the rows were read. */
-    void describe(Message.Builder reply) {
+    void describe(Message.Builder reply, WitnessTokens tokens) {
         if (claim.getGroupsCount() > 0) {
+            for (Members group : claim.getGroupsList()) {
+                addTokens(group.getVotersList(), tokens);
+                addTokens(group.getOldVotersList(), tokens);
+            }
             reply.setLease(claim);
         }
         if (reply.hasQueryReply()) {
             QueryReply.Builder rows = reply.getQueryReplyBuilder();
             rows.setReadAtNanos(readAtNanos)
                     .setNotesFromNanos(Math.max(0, clock.mostAt(nowNanos) - 1000 * rows.getWindowMicros()));
+        }
+    }
+
+    private void addTokens(List<Long> voters, WitnessTokens tokens) {
+        for (long voter : voters) {
+            OptionalLong token = tokens.knownBefore(Ids.nodeOf(voter), claimAskedNanos);
+            if (token.isPresent() && !claim.getTokensList().contains(token.getAsLong())) {
+                claim.addTokens(token.getAsLong());
+            }
         }
     }
 

@@ -8,11 +8,13 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Countdown;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.Strain;
+import dev.meander.wire.Ping;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -69,8 +71,13 @@ public final class Queries {
         return new QueryService(
                 services, replicas, queue, polygons, log, () -> hasSpareThreads, new QueryService.Help() {
                     @Override
-                    public boolean isWitness() {
-                        return confirmed;
+                    public Ping testimony() {
+                        return Ping.newBuilder()
+                                .setWitness(confirmed ? services.node() : 0)
+                                .setToken(WitnessTokens.token(
+                                        replicas.rollback.boot(),
+                                        services.tokens().startsMet()))
+                                .build();
                     }
 
                     @Override

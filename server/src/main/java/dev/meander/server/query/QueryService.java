@@ -70,8 +70,8 @@ public final class QueryService {
 
     /** What only the loop can do for a read. */
     interface Help {
-        /** Whether this server has heard its peers since its start, so that its causal clock is no lower than before. */
-        boolean isWitness();
+        /** The answer to a ping. */
+        Ping testimony();
 
         /** Has newer leases asked for, and the queue unparked. */
         void renew(List<Replica> ranges, Arrival arrival);
@@ -117,9 +117,7 @@ public final class QueryService {
                 case QUERY -> query(request.getQuery(), reply);
                 case FETCH -> fetch(request.getFetch(), reply);
                 case CANCEL -> queue.cancel(reply.link(), request.getCancel());
-                case PING ->
-                    reply.accept(Message.newBuilder()
-                            .setPing(Ping.newBuilder().setWitness(help.isWitness() ? services.node() : 0)));
+                case PING -> reply.accept(Message.newBuilder().setPing(help.testimony()));
                 default ->
                     throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
             }
@@ -215,7 +213,7 @@ public final class QueryService {
                     new HeldRanges(services.layout(), services.calls().causalClock(), arrival, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
                 if (reply != null && !reply.hasFailure() && services.version().current() >= CAUSAL_CLOCKS) {
-                    ranges.describe(reply);
+                    ranges.describe(reply, services.tokens());
                 }
                 if (!ranges.awaited().isEmpty()) {
                     help.renew(ranges.awaited(), ranges.arrival());

@@ -98,6 +98,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.cluster = saved.getCluster();
         services.wallClock().saved.restore(saved.getTime());
         services.clock().observe(saved.getClock());
+        services.calls().causalClock().observe(saved.getCausalNanos());
         changes.setNumber(1);
     }
 
@@ -209,7 +210,7 @@ public final class Persistence implements ReplicaHost.Store {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
             rollback.addSightings(batch);
-            batch.setVersion(services.version().current());
+            batch.setVersion(services.version().current()).setCausalNanos(causalClockToSave());
             long logged = loggedBytes;
             disk.append(batch.build().toByteArray(), () -> {
                 syncedBytes = logged;
@@ -374,17 +375,26 @@ public final class Persistence implements ReplicaHost.Store {
         return services.version().current() < 2 ? 0 : services.clock().now();
     }
 
+    private long causalClockToSave() {
+        return services.version().current() < 2
+                ? 0
+                : services.calls().causalClock().now();
+    }
+
     private void saveNode() {
         SavedTime time = services.wallClock().saved;
         boolean timeChanged = time.takeChanged();
         long clock = clockToSave();
-        if (rollback.takeChanged() || identityChanged || timeChanged || clock - savedClock > CLOCK_STEP_MICROS) {
+        // The checkpoint retires the log, and the causal clock in it.
+        boolean clocksDue = clock - savedClock > CLOCK_STEP_MICROS || (clock != 0 && changes.bytes() > 0);
+        if (rollback.takeChanged() || identityChanged || timeChanged || clocksDue) {
             identityChanged = false;
             savedClock = clock;
             NodeRecord.Builder node = NodeRecord.newBuilder()
                     .setFormat(SavedState.FORMAT)
                     .setVersion(services.version().current())
                     .setClock(clock)
+                    .setCausalNanos(causalClockToSave())
                     .setNode(services.node())
                     .setCluster(cluster);
             if (time.memory().getTimeMs() != 0) {

@@ -46,6 +46,7 @@ public record SavedState(
         Map<Long, List<RaftState>> logged = new HashMap<>();
         DiskHistory history = DiskHistory.getDefaultInstance();
         int version = 0;
+        long causalNanos = 0;
         List<NodeRecord.Sighting> sightings = new ArrayList<>();
         List<DiskProgress> hearsay = new ArrayList<>();
         for (byte[] bytes : recovered.batches()) {
@@ -53,6 +54,7 @@ public record SavedState(
             sightings.addAll(batch.getSightingsList());
             hearsay.addAll(batch.getHearsayList());
             version = Math.max(version, batch.getVersion());
+            causalNanos = Math.max(causalNanos, batch.getCausalNanos());
             history = batch.hasHistory() ? batch.getHistory() : history;
             for (LogBatch.Record record : batch.getRecordsList()) {
                 logged.computeIfAbsent(record.getRange(), range -> new ArrayList<>())
@@ -107,6 +109,7 @@ public record SavedState(
         }
         node = node.toBuilder().setVersion(Math.max(version, node.getVersion())).build();
         node = node.toBuilder()
+                .setCausalNanos(Math.max(causalNanos, node.getCausalNanos()))
                 .addAllSightings(sightings)
                 .addAllHearsay(hearsay)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())

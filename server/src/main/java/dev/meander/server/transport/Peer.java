@@ -26,6 +26,9 @@ final class Peer implements Quiescence.Peer {
     /** The batch goes on the next tick at the latest. */
     boolean dueOnTick;
 
+    /** The start that was last heard, or 0. */
+    long boot;
+
     long sentNanos = NEVER;
     long heardNanos = NEVER;
     long heardTick = NEVER;
@@ -43,7 +46,6 @@ final class Peer implements Quiescence.Peer {
     /** Something that idle replicas rely on has changed. */
     private boolean changed;
 
-    private long boot;
     private long clockNanos;
     private long sharedTick = NEVER;
     private long sharedSinceTick;

@@ -7,6 +7,7 @@ import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Median;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.Urgency;
+import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.lease.Quiescence;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
@@ -95,7 +96,21 @@ public final class Peers {
         }
         Peer peer = get(batch.getFrom());
         failedNanos = batch.getStraggling() && !peer.straggling ? nowNanos : failedNanos;
+        if (peer.boot != batch.getBoot()) {
+            changeToken(peer.boot == 0 ? Urgency.TICK : Urgency.ROUND);
+        }
+        services.tokens().hear(peer.node, WitnessTokens.token(batch.getBoot(), batch.getStartsMet()), nowNanos);
         peer.heard(batch, echoNanos, nowNanos, ticks);
+    }
+
+    /** Until a peer knows the new one, this server can confirm none of its leases. */
+    private void changeToken(Urgency urgency) {
+        services.tokens().meetStart();
+        for (Peer peer : peers.values()) {
+            if (ticks - peer.heardTick < 2L * cadence.election()) {
+                batch(peer, urgency);
+            }
+        }
     }
 
     /** The node may be this one. */
@@ -278,6 +293,7 @@ public final class Peers {
                     .setDiskFull(!host.hasRoom())
                     .setLogHangs(host.logHangs())
                     .setStopping(stopping)
+                    .setStartsMet(services.tokens().startsMet())
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());
             peer.sign(batch, services.loop().nanos());

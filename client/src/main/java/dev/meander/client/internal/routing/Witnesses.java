@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a reply's lease confirmed by a second replica, since this process's clock and the server's may both have stood
  * still. No write is acknowledged without a lease's holder until a majority's causal clocks are past the lease's end. So
- * the lease is good if half of the voters show an earlier one after the read was sent.
+ * the lease is good if half of the voters show an earlier one after the read was sent, and a token that the lease's holder
+ * names, which a restart would have changed.
  *
  * <p>The second replica is pinged beside the read, once for all the reads that leave together.
  */
@@ -26,10 +27,14 @@ public final class Witnesses {
     /** The cluster version from which replies carry a {@link LeaseClaim}. */
     private static final int SINCE = 2;
 
-    /** In place of a clock's reading. */
-    private static final long AWAITED = Long.MAX_VALUE - 1;
+    private record Testimony(long causalNanos, long token) {
+        static final Testimony AWAITED = new Testimony(Long.MAX_VALUE - 1, 0);
+        static final Testimony NONE = new Testimony(Long.MAX_VALUE, 0);
 
-    private static final long NO_TESTIMONY = Long.MAX_VALUE;
+        boolean confirms(LeaseClaim claim) {
+            return causalNanos < claim.getEndNanos() && claim.getTokensList().contains(token);
+        }
+    }
 
     private final Loop loop;
     private final Peers peers;
@@ -54,7 +59,7 @@ public final class Witnesses {
 
     /** Pings that are all sent after the same reads. */
     public final class Round {
-        private final Map<Peer, Long> clocks = new LinkedHashMap<>(4);
+        private final Map<Peer, Testimony> testimonies = new LinkedHashMap<>(4);
         private final List<Hearing> hearings = new ArrayList<>(0);
         private boolean departed;
 
@@ -79,13 +84,18 @@ public final class Witnesses {
         private void depart() {
             gathering = null;
             departed = true;
-            List.copyOf(clocks.keySet()).forEach(this::ping);
+            List.copyOf(testimonies.keySet()).forEach(this::ping);
         }
 
         private void ping(Peer witness) {
             peers.ping(witness, reply -> {
                 boolean testifies = reply.getPing().getWitness() == witness.server.getId();
-                clocks.put(witness, testifies ? reply.getCausalNanos() : NO_TESTIMONY);
+                testimonies.put(
+                        witness,
+                        testifies
+                                ? new Testimony(
+                                        reply.getCausalNanos(), reply.getPing().getToken())
+                                : Testimony.NONE);
                 List<Hearing> waiting = List.copyOf(hearings);
                 hearings.clear();
                 waiting.forEach(Hearing::resume);
@@ -102,21 +112,21 @@ public final class Witnesses {
                 if (peer == null || peer.server.getId() == server.server.getId()) {
                     continue;
                 }
-                Long clock = clocks.get(peer);
+                Testimony testimony = testimonies.get(peer);
                 if (peer.isStalled(now)) {
                     peers.listen(peer, now);
                     peers.probe(peer);
                 }
-                if (clock == null && !peer.isStalled(now)) {
+                if (testimony == null && !peer.isStalled(now)) {
                     free.add(peer);
-                } else if (clock != null && clock == AWAITED && !peer.isStalled(now)) {
+                } else if (Testimony.AWAITED.equals(testimony) && !peer.isStalled(now)) {
                     awaited++;
                 }
             }
             for (; !free.isEmpty() && (all || awaited < wanted); awaited++) {
                 Peer quickest = Collections.min(free, Comparator.comparingLong(peer -> peer.expectedNanos(now)));
                 free.remove(quickest);
-                clocks.put(quickest, AWAITED);
+                testimonies.put(quickest, Testimony.AWAITED);
                 if (departed) {
                     ping(quickest);
                 }
@@ -175,7 +185,9 @@ public final class Witnesses {
                 int count = 0;
                 for (long voter : voters) {
                     boolean agrees = Ids.nodeOf(voter) == server.server.getId()
-                            || clocks.getOrDefault(peers.ofReplica(voter), NO_TESTIMONY) < claim.getEndNanos();
+                            || testimonies
+                                    .getOrDefault(peers.ofReplica(voter), Testimony.NONE)
+                                    .confirms(claim);
                     count += agrees ? 1 : 0;
                 }
                 return count;
