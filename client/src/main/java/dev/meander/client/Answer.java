@@ -55,7 +55,7 @@ public final class Answer {
         return Optional.of(Base64.getUrlEncoder().withoutPadding().encodeToString(last));
     }
 
-    /** How many servers the search has contacted, hedges and retries included. */
+    /** How many servers the search has contacted, hedges, retries and witnesses included. */
     public int serversContacted() {
         return found.trace().servers().size();
     }

@@ -145,7 +145,9 @@ final class ClusterBenchmark {
             LockSupport.parkNanos(due - System.nanoTime());
             calls.add(client.async().search(circle(5000).nearest(20)).handle((answer, error) -> {
                 nanos[index] = Math.max(0, System.nanoTime() - due);
-                return error != null ? failures.incrementAndGet() : hedges.addAndGet(answer.serversContacted() - 1);
+                return error != null
+                        ? failures.incrementAndGet()
+                        : hedges.addAndGet(answer.explain().hedges());
             }));
         }
         calls.forEach(CompletableFuture::join);

@@ -19,7 +19,6 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -306,11 +305,36 @@ class SuspendScenarioTest {
         var answer = stage.client.client.search(Search.circle(48.85, 2.35, 1));
         stage.cluster.await("the answer", 1, answer::isDone);
 
-        KnownIssue.shows(
-                "servers named",
-                () -> assertThat(answer.join().explain().servers())
-                        .as("servers named")
-                        .hasSameSizeAs(contacted));
+        assertThat(answer.join().explain().servers()).hasSize(2).hasSameSizeAs(contacted);
+    }
+
+    /** The client has lately heard other servers, whose clocks could time its search. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aSearchOfManyPagesPingsOnlyTheReplicasOfItsGround(long seed) {
+        Stage stage = new Stage(seed, 9, Map.of("merge.after-ms", "600000"));
+        stage.populate(60);
+        Key far = Stage.key(bike(100), SYDNEY);
+        Key near = Stage.key(bike(0), PARIS);
+        stage.split(new Key((far.cell() >>> 1) + (near.cell() >>> 1), 0));
+        stage.moveAway(far);
+        stage.put(bike(100), SYDNEY);
+        SimClient reader = stage.cluster.addClient(options -> options.withPageBytes(50));
+        assertThat(reader.readNow(Question.search(new Area.Circle(SYDNEY, 1))).hits())
+                .hasSize(1);
+        Set<Computer> contacted = new HashSet<>();
+        stage.cluster.network.tap((from, to, _) -> {
+            if (from == reader.computer) {
+                contacted.add(to);
+            }
+        });
+        var answer = reader.client.search(Search.circle(48.85, 2.35, 10_000));
+        stage.cluster.await("the answer", 1, answer::isDone);
+
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(near));
+        assertThat(answer.join().explain().requests()).isGreaterThan(1);
+        assertThat(contacted)
+                .isSubsetOf(holders.stream().map(machine -> machine.computer).toList());
     }
 
     private static void warmUp(Stage stage, SimClient reader) {

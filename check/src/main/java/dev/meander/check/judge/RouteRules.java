@@ -107,8 +107,8 @@ final class RouteRules {
         verdicts.exercised(LOCAL, "searches traced, with some server off limits", couldStray ? 1 : 0);
         verdicts.count(
                 LOCAL,
-                "  that contacted one server",
-                couldStray && route.servers().size() == 1);
+                "  that contacted one server and its witness",
+                couldStray && route.servers().size() <= 2);
         if (!strangers.isEmpty()) {
             verdicts.violated(
                     LOCAL,

@@ -195,7 +195,10 @@ public final class SimClient {
 
     private List<Hit> hits(Answer answer) {
         world.count("read.chased", answer.explain().chases());
-        world.count("read.from-several-servers", answer.serversContacted() > 1 ? 1 : 0);
+        // One is the witness.
+        world.count(
+                "read.from-several-servers",
+                answer.serversContacted() > 2 && answer.explain().requests() > 1 ? 1 : 0);
         return answer.hits();
     }
 

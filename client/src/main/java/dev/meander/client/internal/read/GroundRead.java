@@ -163,7 +163,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
         if (!request.hasScan()) {
             boolean witnessed = !unwitnessed;
             for (int i = 0; witnessed && i < work.size(); i++) {
-                witnessed = ask.witnesses.prepare(work.get(i).route(), peer);
+                witnessed = ask.witnesses.prepare(work.get(i).route(), peer, trace.witnesses);
             }
             request.setNewLease(!witnessed);
         }
@@ -278,7 +278,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
             judged(ask, reply, false);
         } else {
             // Meanwhile the ask keeps its work claimed.
-            ask.witnesses.confirm(ask.peer, reply, current -> judged(ask, reply, current));
+            ask.witnesses.confirm(ask.peer, reply, trace.witnesses, current -> judged(ask, reply, current));
         }
     }
 

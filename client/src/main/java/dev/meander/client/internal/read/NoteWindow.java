@@ -44,6 +44,7 @@ final class NoteWindow {
     }
 
     private final Cluster cluster;
+    private final Trace trace;
     private final Loop loop;
     private long beganNanos;
 
@@ -67,8 +68,9 @@ final class NoteWindow {
     private boolean used;
     private int misses;
 
-    NoteWindow(Cluster cluster) {
+    NoteWindow(Cluster cluster, Trace trace) {
         this.cluster = cluster;
+        this.trace = trace;
         this.loop = cluster.loop;
         this.slackNanos = Math.max(MIN_SLACK_NANOS, Math.min(MAX_FIRST_SLACK_NANOS, 4 * cluster.hedgeDelay.nanos()));
     }
@@ -202,7 +204,7 @@ final class NoteWindow {
 
     private Stopwatch stopwatch() {
         if (stopwatch == null) {
-            stopwatch = new Stopwatch(cluster.loop, cluster.peers, beganNanos);
+            stopwatch = new Stopwatch(cluster.loop, cluster.peers, beganNanos, trace::routes, trace.witnesses);
         }
         return stopwatch;
     }

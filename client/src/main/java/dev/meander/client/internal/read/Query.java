@@ -61,7 +61,7 @@ class Query extends GroundRead<Piece> {
         this.onEnd = onEnd;
         this.narrowedTo = results.area();
         this.ground = new OpenGround(narrowedTo);
-        this.window = new NoteWindow(cluster);
+        this.window = new NoteWindow(cluster, trace);
     }
 
     @Override

@@ -7,6 +7,8 @@ import dev.meander.protocol.ClusterMap.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a search has done so far. Cheap to keep and to snapshot, since few callers ever ask. */
@@ -15,11 +17,7 @@ final class Trace {
 
     public record Snapshot(List<Peer> servers, @Nullable Visit last, int requests, int hedges, int chases) {
         public Explain explain(Area area) {
-            List<Route> routes = new ArrayList<>();
-            for (Visit visit = last; visit != null; visit = visit.earlier) {
-                routes.add(visit.route);
-            }
-            List<Long> ranges = routes.stream()
+            List<Long> ranges = routesFrom(last)
                     .distinct()
                     .filter(route -> area.meets(route.span()))
                     .sorted(Comparator.comparing(route -> route.span().start()))
@@ -31,12 +29,16 @@ final class Trace {
         }
     }
 
+    /** Those that were pinged for it, to confirm a lease or to time it. Each is there once. */
+    final List<Peer> witnesses = new ArrayList<>(1);
+
     private List<Peer> servers = List.of();
     private @Nullable Visit last;
     private int requests;
     private int hedges;
     private int chases;
 
+    /** Those that were asked for rows. */
     List<Peer> servers() {
         return servers;
     }
@@ -58,11 +60,26 @@ final class Trace {
         }
     }
 
+    /** The routes that it has asked for, perhaps more than once. */
+    Stream<Route> routes() {
+        return routesFrom(last);
+    }
+
+    private static Stream<Route> routesFrom(@Nullable Visit last) {
+        return Stream.iterate(last, Objects::nonNull, Visit::earlier).map(Visit::route);
+    }
+
     void chased() {
         chases++;
     }
 
     Snapshot snapshot() {
-        return new Snapshot(servers, last, requests, hedges, chases);
+        List<Peer> contacted = new ArrayList<>(servers);
+        for (Peer witness : witnesses) {
+            if (!servers.contains(witness)) {
+                contacted.add(witness);
+            }
+        }
+        return new Snapshot(contacted, last, requests, hedges, chases);
     }
 }

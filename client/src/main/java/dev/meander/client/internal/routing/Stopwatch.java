@@ -3,6 +3,7 @@ package dev.meander.client.internal.routing;
 import static dev.meander.protocol.Clocks.DRIFT;
 import static dev.meander.protocol.RemoteClock.UNKNOWN;
 
+import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ public final class Stopwatch {
     private final Loop loop;
     private final Peers peers;
     private final long beganNanos;
+    private final Supplier<Stream<Route>> routes;
+    private final List<Peer> called;
     private final Map<RemoteClock, Long> origins = new HashMap<>(4);
 
     /**
@@ -44,7 +48,10 @@ public final class Stopwatch {
 
     private long checkedNanos;
 
-    public Stopwatch(Loop loop, Peers peers, long beganNanos) {
+    /** It pings only replicas of the query's {@code routes}, and adds those to the servers that it has {@code called}. */
+    public Stopwatch(Loop loop, Peers peers, long beganNanos, Supplier<Stream<Route>> routes, List<Peer> called) {
+        this.routes = routes;
+        this.called = called;
         this.loop = loop;
         this.peers = peers;
         this.beganNanos = beganNanos;
@@ -65,7 +72,13 @@ public final class Stopwatch {
     }
 
     public boolean hasWitness() {
-        return !origins.isEmpty() || peers.all().anyMatch(this::isWitness);
+        return !origins.isEmpty() || replicas().anyMatch(this::isWitness);
+    }
+
+    private Stream<Peer> replicas() {
+        return routes.get()
+                .flatMap(route -> route.range().getMembers().getVotersList().stream())
+                .flatMap(voter -> Stream.ofNullable(peers.ofReplica(voter)));
     }
 
     /** Lets the query begin at the instant that this reply was read at, if its server's clock is of any use. */
@@ -105,7 +118,7 @@ public final class Stopwatch {
     /** Finds out, later, the most time that has passed until now on any clock; or {@link #UNWITNESSED}. {@code except} is asked only if it is the only witness. */
     public void ask(@Nullable Peer except, LongConsumer onElapsed) {
         long now = loop.nanos();
-        List<Peer> all = Stream.concat(Stream.ofNullable(first), peers.all())
+        List<Peer> all = Stream.concat(Stream.ofNullable(first), replicas())
                 .distinct()
                 .filter(this::isWitness)
                 .toList();
@@ -117,6 +130,9 @@ public final class Stopwatch {
                 .toList();
         int[] awaited = {witnesses.size()};
         for (Peer witness : witnesses) {
+            if (!called.contains(witness)) {
+                called.add(witness);
+            }
             peers.ping(witness, reply -> {
                 long elapsed = elapsed(witness, reply, now);
                 if (awaited[0] > 0 && (elapsed != UNWITNESSED || --awaited[0] == 0)) {

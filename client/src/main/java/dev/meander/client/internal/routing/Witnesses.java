@@ -63,21 +63,24 @@ public final class Witnesses {
         private final List<Hearing> hearings = new ArrayList<>(0);
         private boolean departed;
 
-        /** Calls a witness for a read of this route at that server. False if one is needed, and none is to be had. */
-        public boolean prepare(Route route, Peer server) {
+        /**
+         * Calls a witness for a read of this route at that server, and adds it to those that the search has {@code called}.
+         * False if one is needed, and none is to be had.
+         */
+        public boolean prepare(Route route, Peer server, List<Peer> called) {
             List<Long> voters = route.range().getMembers().getVotersList();
-            return !needed || voters.size() <= 2 || call(voters, server, 1, false);
+            return !needed || voters.size() <= 2 || call(voters, server, 1, false, called);
         }
 
         /** Says, now or later, whether the reply is sure to be current. */
-        public void confirm(Peer server, Message reply, Consumer<Boolean> onVerdict) {
+        public void confirm(Peer server, Message reply, List<Peer> called, Consumer<Boolean> onVerdict) {
             needed |= reply.getVersion() >= SINCE;
             if (!reply.hasLease()) {
                 onVerdict.accept(true);
             } else if (reply.getCausalNanos() >= reply.getLease().getEndNanos()) {
                 onVerdict.accept(false);
             } else {
-                new Hearing(server, reply.getLease(), onVerdict).resume();
+                new Hearing(server, reply.getLease(), called, onVerdict).resume();
             }
         }
 
@@ -103,10 +106,10 @@ public final class Witnesses {
         }
 
         /** Pings voters until so many testimonies are awaited, or {@code all} that can give one. False if too few can. */
-        private boolean call(List<Long> voters, Peer server, int wanted, boolean all) {
+        private boolean call(List<Long> voters, Peer server, int wanted, boolean all, List<Peer> called) {
             long now = loop.nanos();
             List<Peer> free = new ArrayList<>(2);
-            int awaited = 0;
+            List<Peer> awaited = new ArrayList<>(2);
             for (long voter : voters) {
                 Peer peer = peers.ofReplica(voter);
                 if (peer == null || peer.server.getId() == server.server.getId()) {
@@ -120,33 +123,42 @@ public final class Witnesses {
                 if (testimony == null && !peer.isStalled(now)) {
                     free.add(peer);
                 } else if (Testimony.AWAITED.equals(testimony) && !peer.isStalled(now)) {
-                    awaited++;
+                    awaited.add(called.contains(peer) ? 0 : awaited.size(), peer);
                 }
             }
-            for (; !free.isEmpty() && (all || awaited < wanted); awaited++) {
+            while (!free.isEmpty() && (all || awaited.size() < wanted)) {
                 Peer quickest = Collections.min(free, Comparator.comparingLong(peer -> peer.expectedNanos(now)));
                 free.remove(quickest);
+                awaited.add(quickest);
                 testimonies.put(quickest, Testimony.AWAITED);
                 if (departed) {
                     ping(quickest);
                 }
             }
-            return awaited >= wanted;
+            // Any others are pinged only for other reads.
+            for (int i = 0; i < awaited.size() && (all || i < wanted); i++) {
+                if (!called.contains(awaited.get(i))) {
+                    called.add(awaited.get(i));
+                }
+            }
+            return awaited.size() >= wanted;
         }
 
         /** One reply's wait for testimony. */
         private final class Hearing {
             private final Peer server;
             private final LeaseClaim claim;
+            private final List<Peer> called;
             private final Consumer<Boolean> onVerdict;
             private Alarms.@Nullable Alarm alarm;
 
             /** The first witnesses are slow, so all are asked. */
             private boolean impatient;
 
-            Hearing(Peer server, LeaseClaim claim, Consumer<Boolean> onVerdict) {
+            Hearing(Peer server, LeaseClaim claim, List<Peer> called, Consumer<Boolean> onVerdict) {
                 this.server = server;
                 this.claim = claim;
+                this.called = called;
                 this.onVerdict = onVerdict;
             }
 
@@ -157,7 +169,7 @@ public final class Witnesses {
                     for (List<Long> voters : List.of(group.getVotersList(), group.getOldVotersList())) {
                         int lacking = (voters.size() + 1) / 2 - agreeing(voters);
                         confirmed &= lacking <= 0;
-                        possible &= lacking <= 0 || call(voters, server, lacking, impatient);
+                        possible &= lacking <= 0 || call(voters, server, lacking, impatient, called);
                     }
                 }
                 if (confirmed || !possible) {
