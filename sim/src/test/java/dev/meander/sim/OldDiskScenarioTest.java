@@ -216,6 +216,60 @@ class OldDiskScenarioTest {
         assertThat(stage.finish()).doesNotContainKey("disk.given-up");
     }
 
+    /** The fault tests run `vouch` wherever a server waits, so they would not notice a wait that is needless. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 3, true",
+        "2, 3, false",
+        "3, 3, true",
+        "4, 3, false",
+        "5, 4, true",
+        "6, 4, false",
+        "7, 6, true",
+        "8, 6, false",
+        "9, 12, true",
+        "10, 12, false"
+    })
+    void eitherOfTwoThatStoppedThreeSecondsApartServesUnaided(long seed, int servers, boolean firstReturns) {
+        stage = new Stage(seed, servers, Map.of());
+        stage.put(bike(0), PLACE);
+        stage.rest();
+        stage.world.runFor(3 * SECONDS + seed * 110 * MILLIS);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), PLACE)));
+        holders.getFirst().stop(seed % 3 == 0);
+        stage.world.runFor(3 * SECONDS);
+        holders.getLast().stop(seed % 3 == 0);
+        stage.world.runFor(5 * SECONDS);
+
+        (firstReturns ? holders.getFirst() : holders.getLast()).start();
+        stage.world.runFor(6 * SECONDS);
+
+        assertThat(search().hits()).hasSize(1);
+        (firstReturns ? holders.getLast() : holders.getFirst()).start();
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
+    /** One that has just returned has saved no sighting, so only half of each other server's peers can speak for it. */
+    @Test
+    void aKillOfAllAsOneOfFiveReturnsMakesThemWaitForAnotherThatStaysDead() {
+        stage = new Stage(1, 5, Map.of());
+        stage.put(bike(0), PLACE);
+        stage.rest();
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), PLACE)));
+        Machine dead = holders.getLast();
+        holders.getFirst().stop(false);
+        stage.world.runFor(10 * SECONDS);
+        holders.getFirst().start();
+        stage.cluster.machines.forEach(machine -> machine.stop(false));
+        stage.cluster.machines.stream().filter(machine -> machine != dead).forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(search().error()).hasMessageContainingAll("waits for " + dead, "meander recover");
+        dead.start();
+        awaitItems(1);
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aPeerWhoseLinksBreakOneAfterTheOtherCannotVouch(boolean toTheCopiedFirst) {
