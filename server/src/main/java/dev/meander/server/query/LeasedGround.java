@@ -51,6 +51,7 @@ final class LeasedGround implements Ground {
     private int pieces;
     private boolean metGap;
     private @Nullable Stop stop;
+    private @Nullable Replica unleased;
 
     LeasedGround(Replicas replicas, QueryRequest request, Area area, HeldRanges ranges) {
         this.passed = area instanceof Vicinity near && !request.getAfter().isEmpty()
@@ -75,6 +76,12 @@ final class LeasedGround implements Ground {
     /** Whether it left out ground that it can give to a later request. */
     boolean hasLeftSomeOut() {
         return metFurtherRange || stop != null;
+    }
+
+    /** The first range here that it wanted, and left out for want of a lease. */
+    @Nullable
+    Replica unleased() {
+        return unleased;
     }
 
     boolean needsDisk() {
@@ -166,6 +173,8 @@ final class LeasedGround implements Ground {
                         return new Part(part.span().intersect(span), part.index());
                     }
                     metFurtherRange |= !allowed;
+                } else if (unleased == null) {
+                    unleased = replica;
                 }
                 from = replica.span().end();
             }

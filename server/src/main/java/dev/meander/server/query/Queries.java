@@ -14,8 +14,10 @@ import dev.meander.server.range.RangeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.Strain;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Ping;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The loop's side of reading: it makes each thread's {@link QueryService}, and does for reads what only it may do. */
 public final class Queries {
@@ -39,6 +42,9 @@ public final class Queries {
 
     /** The share of a range's reads to serve, for those where it is below 1; see {@link Strain#crowdShare}. */
     private volatile Map<Long, Double> shares = Map.of();
+
+    /** By range; see {@link #outageOf}. */
+    private volatile Map<Long, String> outages = Map.of();
 
     /** Whether a new read link would start a thread. */
     private volatile boolean hasSpareThreads;
@@ -81,6 +87,11 @@ public final class Queries {
                     }
 
                     @Override
+                    public @Nullable String whyUnleased(@Nullable Replica replica) {
+                        return replica == null ? null : outages.get(replica.id());
+                    }
+
+                    @Override
                     public void renew(List<Replica> ranges, Arrival arrival) {
                         services.loop().execute(() -> prepare(ranges, arrival, wake));
                     }
@@ -101,12 +112,30 @@ public final class Queries {
         logs.forEach(ReadLog::collect);
         // A load may also be given up.
         endLoads();
+        noteOutages();
         double share = replicas.strain.crowdShare();
         shares = share >= 1
                 ? Map.of()
                 : replicas.overlapping(Span.GROUND).stream()
                         .filter(replicas.strain::isCrowded)
                         .collect(Collectors.toUnmodifiableMap(Replica::id, _ -> share));
+    }
+
+    /** For people: why the replica has no lease, if that is for want of a majority. */
+    static @Nullable String outageOf(Replica replica) {
+        Failure failure = replica.raft().leader() == 0 ? replica.notLeader() : null;
+        return failure != null && failure.getCode() == Failure.Code.UNAVAILABLE ? failure.getMessage() : null;
+    }
+
+    private void noteOutages() {
+        Map<Long, String> reasons = new HashMap<>();
+        for (Replica replica : replicas.all()) {
+            String why = outageOf(replica);
+            if (why != null) {
+                reasons.put(replica.id(), why);
+            }
+        }
+        outages = reasons;
     }
 
     private void prepare(List<Replica> ranges, Arrival arrival, Runnable wake) {

@@ -5,7 +5,9 @@ import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -72,6 +74,10 @@ public final class QueryService {
     interface Help {
         /** The answer to a ping. */
         Ping testimony();
+
+        /** See {@link Queries#outageOf}. */
+        @Nullable
+        String whyUnleased(@Nullable Replica replica);
 
         /** Has newer leases asked for, and the queue unparked. */
         void renew(List<Replica> ranges, Arrival arrival);
@@ -254,6 +260,7 @@ public final class QueryService {
             return null;
         }
         reply.setCold(ground.hasLeftSomeOut() && hasSome);
+        reply.setWhyLeftOut(Strings.nullToEmpty(help.whyUnleased(ground.unleased())));
 
         if (reply.getPageFull()
                 && request.getLimit() == 0
@@ -377,7 +384,8 @@ public final class QueryService {
     }
 
     private Failure notHere(Key key) {
-        Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, "the range is not on this server").toBuilder();
+        String why = requireNonNullElse(help.whyUnleased(replicas.owning(key)), "the range is not on this server");
+        Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, why).toBuilder();
         services.map().copyRoutes(new Span(key, Key.END), 1).forEach(route -> failure.addHints(route.hint()));
         return failure.build();
     }

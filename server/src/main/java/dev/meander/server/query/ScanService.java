@@ -75,7 +75,9 @@ public final class ScanService {
         Runnable refuse = () -> reply.accept(Message.newBuilder().setFailure(replicas.notHere(asked.start())));
         Replica replica = replicas.owning(asked.start());
         if (replica == null || !replica.mayAnswer(services.loop().nanos())) {
-            refuse.run();
+            Failure.Builder failure = replicas.notHere(asked.start()).toBuilder();
+            String why = replica == null ? null : Queries.outageOf(replica);
+            reply.accept(Message.newBuilder().setFailure(why == null ? failure : failure.setMessage(why)));
             return;
         }
         boolean first = request.getRange() != replica.id();

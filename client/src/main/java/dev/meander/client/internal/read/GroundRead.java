@@ -68,6 +68,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
     private boolean unwitnessed;
 
     private String lastRefusal = "";
+    private String whyLeftOut = "";
     private @Nullable Route lastRoute;
 
     GroundRead(Scope scope, Trace trace) {
@@ -220,6 +221,11 @@ abstract class GroundRead<W extends Routed> extends Operation {
         lastRefusal = reason;
     }
 
+    /** A refusal says more, as when another replica waits for the operator. */
+    final void noteLeftOut(String reason) {
+        whyLeftOut = reason.isEmpty() ? whyLeftOut : reason;
+    }
+
     private boolean waitsOutOverload() {
         return scope.isPatient() || isBulk();
     }
@@ -354,6 +360,6 @@ abstract class GroundRead<W extends Routed> extends Operation {
         fail(
                 overloaded
                         ? Errors.onLoop(ErrorCode.OVERLOADED, lastRefusal)
-                        : Errors.of(cluster.unavailable(route, lastRefusal)));
+                        : Errors.of(cluster.unavailable(route, lastRefusal.isEmpty() ? whyLeftOut : lastRefusal)));
     }
 }

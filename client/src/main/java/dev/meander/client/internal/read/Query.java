@@ -254,6 +254,7 @@ class Query extends GroundRead<Piece> {
             cluster.misrouted(reply.getHintsList());
         }
         if (!(pageFull && useful) && !reply.getCold() && !ground.isEmpty() && stillOwes(ask)) {
+            noteLeftOut(reply.getWhyLeftOut());
             refusedBy(ask.peer, List.of());
         }
     }
