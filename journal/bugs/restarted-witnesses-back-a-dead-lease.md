@@ -1,23 +1,37 @@
-# Servers that restart together witness a paused server's dead lease
-
-This is open.
+# Servers that restarted together witnessed a paused server's dead lease
 
 ## Found by
 
-A model trying to break [the witnesses](two-stopped-clocks-stale-answer.md).
+A model trying to break [the witnesses](two-stopped-clocks-stale-answer.md). It suspected the same of streams, and the model that fixed it showed that in the simulator.
 
 ## How it showed
 
 Of four real servers, one was paused with a client, and their clocks stopped. An item moved, and the other three were restarted together. After the two woke, about a quarter of 200 searches showed the item at its old place, in 2 of 3 pauses. Without the restart none did.
 
+A stream that slept through such a restart ended normally with 23 of its 60 items.
+
 ## Cause
 
-The causal clock starts anew with each process. A server testifies once its disk is vouched for, since it has then heard a peer with the old clock. But peers that restarted with it vouch too, and have no such clock. Without witnesses the pause alone gave stale answers, so this is what that fix leaves.
+The causal clock started anew with each process. A server testified once its disk was vouched for, since it had then heard a peer with the old clock. But peers that restarted with it vouch too, and have no such clock.
 
-## Left to try
+## Fix
 
-Nothing was attempted. A testimony could count only if the witness has run since before the lease was asked for, or the clock could resume from a saved upper bound.
+- The clock is in every batch of the log and every checkpoint, and a restart resumes from there. An empty disk is a new server, and no voter.
+- That is only a lower bound. So a server has a token, which changes when it starts and when it meets a peer's new start (`WitnessTokens`). A reply names the tokens that its server knew before it asked for the lease, and the client counts only a witness that still has one of them.
+
+| Not chosen | Why |
+|---|---|
+| A saved upper bound | The clock may not pass it, so a full or hung disk would stop the leases. And every restart would make the clock leap. |
+| The witness's own start alone | A witness that has slept takes its time from a leader that has restarted. |
+| The witness's term | No query could be confirmed during an election. |
+| Adding the wall clock's time since the last save | One wrong wall clock and a restart would end every running stream. |
+
+## Cost
+
+About 20 bytes in a reply, 10 in a ping's answer, 8 in a batch of the log and 3 in one between servers. When a server starts, its peers send each other one batch more, and reads that meet an older token are asked again under a new lease.
+If a range has no leader just then, they wait for one.
 
 ## Test
 
-An expected failure, `SuspendScenarioTest.witnessesThatHaveRestartedTogetherObjectToo`. Its first form read for only 0.4 s, and saw nothing: the stale answers wait for the client's links to the restarted servers.
+`SuspendScenarioTest`, which catches `witness-token`, `token-renewal` and `causal-saved` in `sim/mutate`. The first form of its first case read for only 0.4 s, and saw nothing: the stale answers wait for the client's links to the restarted servers.
+On real processes, no search was stale after 3 pauses.

@@ -32,7 +32,7 @@ Servers keep a Lamport clock that also runs with the monotonic one (`CausalClock
 | A read index for every query | A wait for every query, none answered during an election, and one range to a reply. |
 | The version clock | It leaps when a server starts with its wall clock ahead, which would end every running stream. |
 
-A server that has just started is no witness until its peers have vouched for it, since its clock begins anew. A joint configuration is left only once it is complete, or a
+A server that has just started is no witness until its peers have vouched for it, since its clock begins anew. That [was not enough](restarted-witnesses-back-a-dead-lease.md). A joint configuration is left only once it is complete, or a
 lagging reader could name a former voter.
 
 **What it does not cover:** cluster version 1, and clients of 0.3.0, which ask no witness. They have the two clocks, as before.
