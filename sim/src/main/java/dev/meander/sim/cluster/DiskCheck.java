@@ -14,6 +14,7 @@ import dev.meander.server.home.HomeRow;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RemnantRecords;
 import dev.meander.wire.ReplicaRecord;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -43,7 +44,8 @@ final class DiskCheck {
     boolean ready() {
         Map<Long, Long> applied = new HashMap<>();
         for (Machine machine : cluster.running()) {
-            if (machine.drive.image.records().containsKey(REMNANTS_ID)) {
+            byte[] remnants = machine.drive.image.records().getOrDefault(REMNANTS_ID, new byte[0]);
+            if (Protos.parse(RemnantRecords.parser(), remnants).getRemnantsCount() > 0) {
                 return false;
             }
             for (Map.Entry<Long, Long> range : machine.node().appliedIndexes().entrySet()) {
