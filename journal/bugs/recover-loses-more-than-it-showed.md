@@ -12,15 +12,23 @@ one of those copies. The terms are kept twice, since each place alone fails in a
 | Place | Is gone when |
 |---|---|
 | A file of the user who looked | The command ran on the server that then failed, or in a container |
-| The memory of each server that answered | The survivor answered alone, and the others were started afterwards |
+| The disk of each server that answered | The survivor answered alone, and the others were started afterwards |
 
 They are not compared by the plan's code, which changes once a run has fenced: an interrupted run must be able to go on, and must still be held to the look.
 
-**What stays open.** The run is on another machine, and every server that the look reached has failed or restarted. To that run the world is the same as if nobody had looked. Servers could save the look in their folders,
-which would leave only those that are away or wiped. That is a fix left to try: it was not, since a look so far writes nothing to a disk that may be the last copy. Only refusing every run without
-`--plan` closes all of it, and that stops every script written for 0.3.0 in the middle of an outage. We kept those scripts working. A look's last line gives the command with `--plan`.
+At first the servers kept it only in memory, so a restart was enough to lose it. It is now in the record of the remnants, where 0.3.0 passes over it.
 
-**Cost.** A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. Servers of 0.3.0 keep no look.
+**What stays open.** The run has no `--plan`, is on another machine, and every server that the look reached is away or wiped. Each byte within its reach is then as it would be had nobody looked,
+so it cannot refuse in the one case and go on in the other. What is left is to refuse in both:
 
-**Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, and the expected failure
+| Refuse a run that finds no look | Why not |
+|---|---|
+| Always, or whenever a disk is silent | `recover --accept-loss` alone is how 0.3.0 ends a lost majority, and most scripts that tested it do just that. They would stop in the middle of an outage. |
+| Unless some server has run since before the loss | That stops the same scripts after any restart, and still misses a survivor that was cut off during the look. |
+
+A look's last line gives the command with `--plan`, which holds in every case.
+
+**Cost.** A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
+
+**Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`, and the expected failure
 `aRunIsHeldToALookOfWhichNoTraceIsWithinReach`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`.

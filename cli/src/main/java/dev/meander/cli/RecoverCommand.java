@@ -42,19 +42,9 @@ final class RecoverCommand extends ClientCommand {
 
     @Override
     public Integer call() {
-        Findings findings = run();
-        if (json) {
-            terminal().printJson(toJson(findings));
-        } else {
-            print(findings);
-        }
-        return Exit.OK;
-    }
-
-    private Findings run() {
         ClientOptions options = cluster.clientOptions();
         long passBytes = (long) (Runtime.getRuntime().maxMemory() * PASS_SHARE);
-        return Coordinators.run(
+        Coordinators.run(
                 "recover",
                 cluster,
                 loop -> new Recovery(
@@ -65,7 +55,17 @@ final class RecoverCommand extends ClientCommand {
                                 passBytes,
                                 LookFiles.ofUser(terminal()::say),
                                 terminal()::say)
-                        .start(acceptLoss, plan));
+                        .start(acceptLoss, plan, this::show));
+        return Exit.OK;
+    }
+
+    private void show(Findings findings) {
+        if (json) {
+            terminal().printJson(toJson(findings));
+        } else {
+            print(findings);
+        }
+        terminal().flush();
     }
 
     private void print(Findings findings) {
@@ -77,7 +77,7 @@ final class RecoverCommand extends ClientCommand {
             printLost(findings);
         }
         if (findings.unfinished()) {
-            line("An earlier recovery was interrupted, and left ranges out of service.");
+            line("An earlier recovery was interrupted before it had finished.");
         }
         if (findings.disagreements() > 0) {
             line("Items on which homes and ground " + (acceptLoss ? "disagreed: " : "disagree: ")

@@ -104,6 +104,65 @@ class RecoveryFaultsScenarioTest {
     }
 
     @Test
+    void aServerWhoseDiskIsTooFullToGoOnIsNamedAtOnce() {
+        replaceDisks(n1, n2);
+        n3.drive.full++;
+        long began = world.now();
+        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("the disk of n3 is too full");
+        assertThat(world.now() - began).isLessThan(20 * SECONDS);
+
+        n3.drive.full--;
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** The next run is on another machine, and all servers have restarted. */
+    @ParameterizedTest
+    @ValueSource(strings = {"first mend", "third mend", "release", "end"})
+    void theItemsThatAnInterruptedRunGaveUpAreListedByTheNext(String moment) {
+        List<Machine> holders = addServersWithoutGround();
+        List<Machine> others = cluster.machines.stream()
+                .filter(machine -> !holders.contains(machine))
+                .toList();
+        // The planner would move them back.
+        cluster.network.setCensor(message -> message.getControl().hasOrders() ? lost(message) : message);
+        // Homes are still splitting, and an earlier move may be under way.
+        for (int round = 0; round < 10; round++) {
+            cluster.ranges(Span.HOMES)
+                    .forEach(home -> stage.place(Wire.span(home).start(), others));
+            world.runFor(2 * SECONDS);
+        }
+        assertThat(cluster.ranges(Span.HOMES)).allMatch(home -> others.containsAll(cluster.holders(home)));
+        cluster.network.setCensor(message -> message);
+        holders.forEach(machine -> machine.stop(true));
+        operator.passBytes = 4000;
+        Operator.Run run = operator.carryOut(operator.look());
+        AtomicInteger mends = new AtomicInteger();
+        var _ = suspendAt(run, request -> switch (moment) {
+            case "release" -> request.hasHold() && !request.getHold();
+            case "end" -> request.hasEnroll() && run.hasSaid("Comparing");
+            default ->
+                request.getMend().getRowsCount() > 0
+                        && mends.incrementAndGet() == (moment.equals("first mend") ? 1 : 3);
+        });
+        world.runFor(SECONDS);
+        run.interrupt();
+        List<Machine> running = List.copyOf(cluster.running());
+        running.forEach(machine -> machine.stop(true));
+        running.forEach(Machine::start);
+        world.runFor(10 * SECONDS);
+
+        Operator other = new Operator(cluster);
+        assertThat(other.look().unfinished()).isTrue();
+        Findings.Items gone = other.recover().gone();
+        assertThat(gone.count()).isEqualTo(BIKES);
+        assertThat(gone.first()).hasSize(BIKES).doesNotHaveDuplicates();
+        Findings after = other.look();
+        assertThat(after.needsRecovery()).isFalse();
+        assertThat(after.gone().count()).isZero();
+    }
+
+    @Test
     void groundIsFoundedEmptyOnlyByAPlanThatShowedIt() {
         List<Machine> holders = addServersWithoutGround();
         holders.subList(0, 2).forEach(machine -> machine.stop(true));

@@ -102,9 +102,21 @@ class RecoveryLimitsScenarioTest {
     }
 
     @Test
-    void aRunIsHeldToALookOfWhichNoTraceIsWithinReach() {
+    void aLookOutlastsARestartOfEveryServer() {
         lookAndLoseTheBestCopy();
         restartTheOthers();
+        assertWaitsForTheBestCopy(new Operator(cluster));
+    }
+
+    /** The look reaches only n2. */
+    @Test
+    void aRunIsHeldToALookOfWhichNoTraceIsWithinReach() {
+        write(Edit.put(bike(1), PARIS));
+        n1.stop(true);
+        operator.look();
+        n2.stop(true);
+        n1.wipe();
+        List.of(n1, n3).forEach(Machine::start);
         Throwable refusal = catchThrowable(new Operator(cluster).begin(true)::await);
         KnownIssue.shows(
                 "the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
@@ -123,7 +135,7 @@ class RecoveryLimitsScenarioTest {
     }
 
     private void restartTheOthers() {
-        List.of(n1, n3).forEach(machine -> machine.stop(false));
+        List.of(n1, n3).forEach(machine -> machine.stop(true));
         List.of(n1, n3).forEach(Machine::start);
     }
 

@@ -45,6 +45,7 @@ class SnapshotMoversScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Point SYDNEY = new Point(-33.87, 151.21);
     private static final int BIKES = 6;
+    private static final Details PATCH = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
 
     private final Map<Machine, DiskImage> snapshots = new LinkedHashMap<>();
     private Stage stage;
@@ -231,17 +232,103 @@ class SnapshotMoversScenarioTest {
         KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
     }
 
-    /** The home's copy has the put as pending, and repeats it once it is released. The ground answers before that. */
+    /** The home's copy has the put as pending. The bike has left Paris, and is not in Sydney's copy. */
     @Test
     void aSearchFindsAnItemWhoseMoveItsHomeHasYetToRepeat() {
         arrange(false);
         snapshot(early);
         assertThat(stage.client.writeNow(Edit.put(bike(0), SYDNEY)).error()).isNull();
-        // The bike has left Paris, and its home has yet to log the move as done.
         snapshot(late);
         restore();
 
-        // The run gets as far as releasing the ground.
+        Map<Name, Hit> meanwhile = everythingBeforeTheHomesAreReleased();
+        Findings findings = new Operator(stage.cluster).recover();
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(meanwhile).as("the bikes").hasSize(BIKES).isEqualTo(everything());
+        assertThat(findings.gone().count()).isZero();
+        assertThat(findings.setBack().count()).isZero();
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(SYDNEY, 1)))
+                        .hits())
+                .hasSize(1);
+    }
+
+    /** Only the homes' copies have these writes, which were acknowledged. */
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "put away", "patch", "patch away", "delete"})
+    void groundHasEveryPendingWriteWhenItIsReleased(String kind) {
+        arrange(false);
+        stage.put(bike(0), SYDNEY);
+        stage.world.runFor(2 * SECONDS);
+        Point to = kind.endsWith("away") ? PARIS : new Point(-33.9, 151.2);
+        Hit before = everything().get(bike(0));
+        snapshot(early);
+        // So that the later disks prove those old.
+        stage.put(bike(1), new Point(-34, 151));
+        stage.world.runFor(3 * SECONDS);
+        Edit edit = kind.startsWith("patch")
+                ? new Edit(bike(0), to, 0, Condition.NONE, PATCH)
+                : new Edit(bike(0), kind.equals("delete") ? null : to, 0, Condition.NONE);
+        assertThat(stage.client.writeNow(edit).error()).isNull();
+        snapshot(late);
+        restore();
+
+        Map<Name, Hit> meanwhile = everythingBeforeTheHomesAreReleased();
+        SimClient.Result left = stage.client.readNow(Question.search(new Area.Circle(SYDNEY, 1)));
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(left.error()).isNull();
+        assertThat(left.hits()).as("at its old place").isEmpty();
+        assertThat(meanwhile.get(bike(0))).isNotEqualTo(before);
+        assertThat(meanwhile).hasSize(kind.equals("delete") ? BIKES - 1 : BIKES).isEqualTo(everything());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noItemIsLostWhereverAndWheneverItMoves(long seed) {
+        restoreAmidMoves(seed);
+
+        assertThat(new Operator(stage.cluster).recover().gone().first()).isEmpty();
+        assertThat(everything()).hasSize(100);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theReleaseOfTheHomesChangesNoItem(long seed) {
+        restoreAmidMoves(seed);
+
+        Map<Name, Hit> meanwhile = everythingBeforeTheHomesAreReleased();
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(5 * SECONDS);
+        assertThat(meanwhile).hasSize(100).isEqualTo(everything());
+    }
+
+    /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own, and those of one range last. */
+    private void restoreAmidMoves(long seed) {
+        stage = new Stage(seed, 9 + (int) (seed % 4), Map.of("range.max-items", "16"));
+        stage.populate(100);
+        stage.world.runFor(10 * SECONDS);
+        long end = stage.world.now() + 8 * SECONDS;
+        List<Machine> last = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), stage.town.place())));
+        for (Machine machine : stage.cluster.machines) {
+            long wait = stage.world.between(1, 3 * SECONDS) + (last.contains(machine) ? 5 * SECONDS : 0);
+            stage.world.after(wait, () -> snapshot(List.of(machine)));
+        }
+        while (stage.world.now() <= end) {
+            Name name = bike(stage.world.random().nextInt(100));
+            Edit edit = stage.world.chance(0.5)
+                    ? Edit.put(name, stage.town.place())
+                    : new Edit(name, stage.town.place(), 0, Condition.NONE, PATCH);
+            stage.client.write(List.of(edit), _ -> {});
+            stage.world.runFor(SECONDS / 50);
+        }
+        restore();
+    }
+
+    /** Runs a recovery as far as the release of the ground. */
+    private Map<Name, Hit> everythingBeforeTheHomesAreReleased() {
         AtomicBoolean groundServes = new AtomicBoolean();
         stage.cluster.network.setCensor(message -> {
             RecoveryRequest request = message.getRecovery();
@@ -257,51 +344,8 @@ class SnapshotMoversScenarioTest {
         stage.cluster.await("the release of the ground", 120, groundServes::get);
         run.interrupt();
         stage.world.runFor(5 * SECONDS);
-        SimClient.Result meanwhile = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
         stage.cluster.network.setCensor(message -> message);
-        Findings findings = new Operator(stage.cluster).recover();
-        stage.world.runFor(5 * SECONDS);
-
-        assertThat(findings.gone().count()).isZero();
-        assertThat(findings.setBack().count()).isZero();
-        assertThat(stage.client
-                        .readNow(Question.search(new Area.Circle(SYDNEY, 1)))
-                        .hits())
-                .hasSize(1);
-        assertThat(everything()).hasSize(BIKES);
-        KnownIssue.shows("the bikes", () -> {
-            if (meanwhile.error() == null) {
-                assertThat(meanwhile.hits()).as("the bikes").hasSize(BIKES);
-            }
-        });
-    }
-
-    /** Ranges are small, and split and move as they like. Every disk is copied at a moment of its own, and those of one range last. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void noItemIsLostWhereverAndWheneverItMoves(long seed) {
-        stage = new Stage(seed, 9 + (int) (seed % 4), Map.of("range.max-items", "16"));
-        stage.populate(100);
-        stage.world.runFor(10 * SECONDS);
-        Details patch = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
-        long end = stage.world.now() + 8 * SECONDS;
-        List<Machine> last = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), stage.town.place())));
-        for (Machine machine : stage.cluster.machines) {
-            long wait = stage.world.between(1, 3 * SECONDS) + (last.contains(machine) ? 5 * SECONDS : 0);
-            stage.world.after(wait, () -> snapshot(List.of(machine)));
-        }
-        while (stage.world.now() <= end) {
-            Name name = bike(stage.world.random().nextInt(100));
-            Edit edit = stage.world.chance(0.5)
-                    ? Edit.put(name, stage.town.place())
-                    : new Edit(name, stage.town.place(), 0, Condition.NONE, patch);
-            stage.client.write(List.of(edit), _ -> {});
-            stage.world.runFor(SECONDS / 50);
-        }
-        restore();
-
-        assertThat(new Operator(stage.cluster).recover().gone().first()).isEmpty();
-        assertThat(everything()).hasSize(100);
+        return everything();
     }
 
     static LongStream seeds() {
@@ -341,11 +385,10 @@ class SnapshotMoversScenarioTest {
 
     /** By puts and by patches. */
     private void moveAll() {
-        Details patch = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
         for (int number = 0; number < BIKES; number++) {
             Edit edit = number % 2 == 0
                     ? Edit.put(bike(number), SYDNEY)
-                    : new Edit(bike(number), SYDNEY, 0, Condition.NONE, patch);
+                    : new Edit(bike(number), SYDNEY, 0, Condition.NONE, PATCH);
             assertThat(stage.client.writeNow(edit).error()).isNull();
         }
     }

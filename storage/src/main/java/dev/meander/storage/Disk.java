@@ -116,6 +116,9 @@ public interface Disk extends BlockGuide {
     /** False while free space is below the reserve, or work is waiting for space. */
     boolean hasRoom();
 
+    /** Whether work is waiting for space. Reads may be waiting behind it. */
+    boolean waitsForRoom();
+
     /**
      * True from the start for as long as there is no room to make sure that what {@link #recover} gave is durable.
      * Nothing may be promised on the strength of it until then, and all work waits.

@@ -249,6 +249,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public boolean waitsForRoom() {
+        return space.isAwaited();
+    }
+
+    @Override
     public boolean awaitsRoom() {
         return settling != null;
     }

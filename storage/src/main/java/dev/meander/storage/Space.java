@@ -57,7 +57,11 @@ final class Space {
     }
 
     boolean hasRoom() {
-        return aboveReserve && waiting.get() == 0;
+        return aboveReserve && !isAwaited();
+    }
+
+    boolean isAwaited() {
+        return waiting.get() > 0;
     }
 
     /** Whether a merge may write this much. It may use half of the reserve, since it gives more back. */

@@ -74,6 +74,16 @@ public final class StepService {
         return !step.getArrive() || (step.hasPatch() && step.hasOrigin()) ? step.getOrigin() : step.getCell();
     }
 
+    /** The step that follows when the change has arrived, and its origin is in another range. */
+    public static Change departureOf(Change change) {
+        return change.toBuilder()
+                .clearArrive()
+                .clearValue()
+                .clearAttributes()
+                .clearPatch()
+                .build();
+    }
+
     public void handle(StepRequest request, Consumer<Message.Builder> reply) {
         long range = request.getRange();
         Call call = new Call(request, reply);

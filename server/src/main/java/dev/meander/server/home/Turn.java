@@ -259,15 +259,7 @@ final class Turn implements GroundCaller.Sender {
                 current.arrived = true;
                 departing = true;
                 home.services.counters().count(MOVES_ACROSS_RANGES);
-                home.ground.send(
-                        stepKey(),
-                        current.change.toBuilder()
-                                .clearArrive()
-                                .clearValue()
-                                .clearAttributes()
-                                .clearPatch()
-                                .build(),
-                        this);
+                home.ground.send(stepKey(), StepService.departureOf(current.change), this);
             }
             case BELOW_FLOOR -> {
                 home.services.counters().count(FLOOR_REFUSALS);

@@ -9,6 +9,8 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Look;
+import dev.meander.wire.Losses;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.RemnantRecords;
@@ -31,6 +33,8 @@ import java.util.function.Predicate;
  *
  * <p>The ground of a replica that has moved away <em>lingers</em> for the retention time, however whole it is elsewhere: the
  * disks that it went to may be restored to before they got it. A start begins that time anew.
+ *
+ * <p>Their record also holds what one run of a recovery leaves for the next, since 0.3.0 could not start with a new kind of record.
  */
 public final class Remnants {
     private static final String MOVED = "moved-";
@@ -45,13 +49,39 @@ public final class Remnants {
     /** By the name that a recovery knows each by. No two share a key, and no replica has one of their keys. */
     private final SortedMap<String, Remnant> byName = new TreeMap<>();
 
+    private Look look;
+    private Losses losses;
+
     Remnants(Services services, Disk disk, Persistence persistence, RemnantRecords saved) {
         this.services = services;
         this.disk = disk;
         this.persistence = persistence;
+        this.look = saved.getLook();
+        this.losses = saved.getLosses();
         saved.getRemnantsList()
                 .forEach(remnant -> add(
                         remnant.getRecord(), Lists.transform(remnant.getKeysList(), Wire::span), remnant.getMoved()));
+    }
+
+    public Look look() {
+        return look;
+    }
+
+    public Losses losses() {
+        return losses;
+    }
+
+    public void remember(Look last) {
+        look = last;
+        save();
+    }
+
+    /** Not those of a run that has been overtaken. */
+    public void remember(Losses offered) {
+        if (offered.getCluster() != losses.getCluster() || offered.getSerial() > losses.getSerial()) {
+            losses = offered;
+            save();
+        }
     }
 
     /** To be called before the replica changes, and before any of its rows are erased. */
@@ -138,7 +168,10 @@ public final class Remnants {
                         .setRecord(remnant.record)
                         .setMoved(remnant.moved)
                         .addAllKeys(Lists.transform(remnant.keys.spans(), Wire::of)));
-        if (byName.isEmpty()) {
+        if (look.getCluster() != 0 || losses.getCluster() != 0) {
+            all.setLook(look).setLosses(losses);
+        }
+        if (byName.isEmpty() && !all.hasLook()) {
             persistence.changes().deleteRecord(SavedState.REMNANTS_RECORD);
         } else {
             persistence

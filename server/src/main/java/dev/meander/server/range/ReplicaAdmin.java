@@ -23,6 +23,7 @@ public final class ReplicaAdmin {
     private final ReplicaTable table;
     private final Lifecycle lifecycle;
     private final Persistence persistence;
+    private final Disk disk;
     private final RangeState.Factory states;
     private final MembershipLease membership;
 
@@ -31,12 +32,14 @@ public final class ReplicaAdmin {
             ReplicaTable table,
             Lifecycle lifecycle,
             Persistence persistence,
+            Disk disk,
             RangeState.Factory states,
             MembershipLease membership) {
         this.services = services;
         this.table = table;
         this.lifecycle = lifecycle;
         this.persistence = persistence;
+        this.disk = disk;
         this.states = states;
         this.membership = membership;
     }
@@ -77,6 +80,11 @@ public final class ReplicaAdmin {
     /** Reads its rows as they are now. {@code damaged} runs in place of {@code done} if it meets a bad block. */
     public void read(Replica replica, Disk.RowReader reader, Runnable done, Runnable damaged) {
         persistence.read(replica, reader, read -> done.run(), damaged);
+    }
+
+    /** See {@link Disk#waitsForRoom}. */
+    public boolean waitsForRoom() {
+        return disk.waitsForRoom();
     }
 
     public void whenSaved(Runnable saved) {

@@ -55,6 +55,7 @@ public final class Replicas {
     public final ProposalBatcher batcher;
     private final Persistence persistence;
     private final LogRoom logRoom;
+    private final Disk disk;
     public final RollbackDetector rollback;
     private final MembershipLease membership;
     private final Peers peers;
@@ -95,6 +96,7 @@ public final class Replicas {
         this.table = new ReplicaTable(services, saved.removed());
         this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
         this.syncs = new Syncs(services.loop(), cadence, persistence.work);
+        this.disk = disk;
         this.logRoom = new LogRoom(services.settings(), persistence::isLogBehind);
         this.peers = new Peers(services, cadence, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
@@ -198,7 +200,7 @@ public final class Replicas {
     }
 
     public ReplicaAdmin admin() {
-        return new ReplicaAdmin(services, table, lifecycle, persistence, states, membership);
+        return new ReplicaAdmin(services, table, lifecycle, persistence, disk, states, membership);
     }
 
     public @Nullable Replica get(long range) {

@@ -1,5 +1,7 @@
 package dev.meander.server.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -14,6 +16,7 @@ import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
@@ -24,6 +27,7 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.Server;
+import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +81,15 @@ final class LeaderRequests {
             case SCAN, RECALL -> leader.confirm(() -> services.loop().execute(call::scan), call::notLeader);
             case STEPS -> call.step();
             case MEND -> call.mend();
+            case PENDING -> call.listPending();
             case ENROLL -> call.enroll();
             default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a step of a recovery"));
         }
+    }
+
+    private int pageBytes() {
+        return (int)
+                Math.min(MAX_PAGE_BYTES, CHUNKS_PER_PAGE * services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
     }
 
     private final class Call {
@@ -124,8 +134,7 @@ final class LeaderRequests {
                 // Writes that were proposed just after the hold.
                 later();
             } else {
-                int pageBytes = (int) Math.min(
-                        MAX_PAGE_BYTES, CHUNKS_PER_PAGE * services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
+                int pageBytes = pageBytes();
                 if (request.hasRecall()) {
                     RecallPage rows = new RecallPage(request, span, pageBytes);
                     read(rows, rows::page);
@@ -158,7 +167,9 @@ final class LeaderRequests {
             request.getSteps().getStepsList().stream()
                     .filter(step -> span.contains(StepService.keyOf(step)))
                     .forEach(steps::addSteps);
-            propose(Command.newBuilder().setSteps(steps));
+            propose(
+                    Command.newBuilder().setSteps(steps),
+                    result -> answer.setStepped((StepReply.Builder) requireNonNull(result)));
         }
 
         private void claim() {
@@ -189,7 +200,28 @@ final class LeaderRequests {
                 mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : 0);
                 mend.setSetBack(
                         replica.descriptor().getRevived() && services.version().current() > 1);
-                propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)));
+                propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)), _ -> {});
+            }
+        }
+
+        void listPending() {
+            if (replica.kind() != RangeKind.HOME) {
+                reply.accept(Message.newBuilder().setFailure(wrongKind()));
+            } else if (isHeld()) {
+                RecoveryRequest.Pending asked = request.getPending();
+                HomeBatch.Builder batch = HomeBatch.newBuilder().setClock(asked.getFloor() + 1);
+                asked.getAgainList().forEach(version -> batch.addAgainBuilder().setVersion(version));
+                propose(Command.newBuilder().setHome(batch), _ -> addPending(asked.getAfterVersion()));
+            }
+        }
+
+        private void addPending(long afterVersion) {
+            int room = pageBytes();
+            for (Change change : replica.state().meta().getPendingList()) {
+                if (room > 0 && change.getVersion() > afterVersion) {
+                    answer.addFound(change);
+                    room -= change.getSerializedSize();
+                }
             }
         }
 
@@ -224,10 +256,11 @@ final class LeaderRequests {
             return held;
         }
 
-        private void propose(Command.Builder command) {
+        private void propose(Command.Builder command, Consumer<@Nullable Object> addToAnswer) {
             // A split that was logged first has made the command miss some of its keys.
             Consumer<@Nullable Object> complete = result -> {
                 if (replica.span().equals(span)) {
+                    addToAnswer.accept(result);
                     done();
                 } else {
                     later();

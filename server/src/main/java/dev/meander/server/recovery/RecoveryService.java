@@ -14,7 +14,6 @@ import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
-import dev.meander.wire.Look;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.RangeDescriptor;
@@ -52,8 +51,6 @@ public final class RecoveryService {
     /** From the first request to the first fence: negative, and unlike that of any other start, whose fences are thus refused. */
     private long run;
 
-    private Look look = Look.getDefaultInstance();
-
     public RecoveryService(Services services, Host host, ReplicaAdmin replicas, SetAside setAside) {
         this.services = services;
         this.host = host;
@@ -73,13 +70,14 @@ public final class RecoveryService {
             case SURVEY ->
                 surveyor.survey(
                         request.getSurvey(),
-                        survey -> answer(
-                                RecoveryReply.newBuilder()
-                                        .setSurvey(survey.setRun(run).setLook(look)),
-                                reply));
+                        survey -> answer(RecoveryReply.newBuilder().setSurvey(survey.setRun(run)), reply));
             case LOOK -> {
-                look = request.getLook();
-                done.run();
+                replicas.remnants().remember(request.getLook());
+                replicas.whenSaved(done);
+            }
+            case LOSSES -> {
+                replicas.remnants().remember(request.getLosses());
+                replicas.whenSaved(done);
             }
             case FENCE -> {
                 if (run == request.getRun() || run == request.getFence().getPreviousRun()) {

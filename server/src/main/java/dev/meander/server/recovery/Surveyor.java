@@ -149,12 +149,16 @@ final class Surveyor {
         Survey.Builder survey = Survey.newBuilder()
                 .setSelf(host.self())
                 .setDisk(host.diskState())
+                .setLook(replicas.remnants().look())
+                .setWaitsForRoom(replicas.waitsForRoom())
+                .setNewestVersion(services.version().known.newest())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))
                 .setPatienceMs(Ints.saturatedCast(Cadence.patienceMs(settings)))
                 .setLeaseMs((int) settings.get(Setting.LEASE_MS))
                 .setRetentionMs((int) settings.get(Setting.RETENTION_MS));
         if (withServers) {
             survey.getMapBuilder().addAllServers(services.map().servers());
+            survey.setLosses(replicas.remnants().losses());
         }
         for (Span span : spans.spans()) {
             services.map().routes(span).forEach(route -> survey.getMapBuilder().addRanges(route.hint()));

@@ -64,7 +64,7 @@ public final class Operator {
                     passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
                     files,
                     this::said);
-            result = recovery.start(acceptLoss, plan);
+            result = recovery.start(acceptLoss, plan, _ -> {});
         }
 
         private void said(String line) {

@@ -297,6 +297,11 @@ public final class SimDisk implements Disk {
         return drive.nearlyFull == 0 && drive.full == 0;
     }
 
+    @Override
+    public boolean waitsForRoom() {
+        return drive.full > 0;
+    }
+
     /** A crash or a failed sync: some of the oldest unsynced writes reach the disk, and nothing more ever does. */
     public void fail() {
         failed = true;

@@ -9,6 +9,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.RecoveryService;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Losses;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
@@ -56,6 +57,7 @@ record Census(
         private final Set<Long> holders = new HashSet<>();
         private long cluster;
         private int version;
+        private Losses losses = Losses.getDefaultInstance();
 
         Taker(Session session, List<String> seeds, long expected) {
             this.expected = expected;
@@ -72,6 +74,11 @@ record Census(
         /** The highest cluster version that a server or a set-aside folder has shown. */
         int version() {
             return version;
+        }
+
+        /** The newest that a server has saved. */
+        Losses losses() {
+            return losses;
         }
 
         /** Whether the node has answered in this run, with some replica. */
@@ -231,6 +238,9 @@ record Census(
                                 .formatted(twin.getSelf().getAddress(), self.getAddress(), self.getName()));
             }
             session.answersAt(self.getId(), address);
+            if (survey.getLosses().getCluster() == cluster && survey.getLosses().getSerial() > losses.getSerial()) {
+                losses = survey.getLosses();
+            }
             names.put(self.getAddress(), self.getName());
             if (survey.getCopiesList().stream()
                     .anyMatch(copy -> copy.getFolder().isEmpty())) {
@@ -262,6 +272,11 @@ record Census(
         return copies().stream()
                 .filter(copy -> copy.getLeading() && answers.containsKey(copy.getNode()))
                 .toList();
+    }
+
+    /** Whether the builds of all servers that answer have that cluster version, in use or not. */
+    boolean allKnow(int version) {
+        return answers.values().stream().allMatch(survey -> survey.getNewestVersion() >= version);
     }
 
     /** The highest of a setting over all servers. */

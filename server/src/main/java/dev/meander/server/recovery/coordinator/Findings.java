@@ -12,7 +12,7 @@ import java.util.List;
  * @param plan stands for what would be lost, so that a run can be held to that; empty if no range is lost
  * @param givenUp the names of the servers whose disks must never serve again
  * @param unreadable the set-aside folders that could not be read, each with its server and the reason
- * @param unfinished whether an earlier recovery had been interrupted, and left ranges out of service
+ * @param unfinished whether an earlier recovery had been interrupted, and left ranges out of service or its lists unshown
  * @param disagreements the items on which homes and ground disagreed; not counted by a look at a cluster with ranges
  *     that are lost or out of service
  * @param setBack the items of which a home or a note knew a newer version than any copy left

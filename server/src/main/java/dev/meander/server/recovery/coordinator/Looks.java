@@ -1,7 +1,6 @@
 package dev.meander.server.recovery.coordinator;
 
 import dev.meander.wire.Look;
-import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
 import java.util.List;
@@ -9,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Carries what a look has shown to the run that follows it. It is kept where the command runs, since all servers may
- * restart in between, and on every server that answers, since the command's machine may be the one that fails.
+ * Carries what a look has shown to the run that follows it. It is kept where the command runs, since the servers that
+ * answer may all be away later, and on the disk of each of those, since the command's machine may be the one that fails.
  */
 public final class Looks {
     /** On the machine that runs the command. The default instance of a look stands for none. */
@@ -38,18 +37,13 @@ public final class Looks {
                 .toList();
     }
 
-    /** A server of 0.3.0 refuses it, which does no harm. */
     CompletableFuture<Void> keep(Census census, Look look) {
         store.write(census.cluster(), look);
-        return session.each(
+        return session.leaveWith(
                 census.everyone().values().stream()
                         .filter(server -> !server.getLook().equals(look))
                         .map(server -> server.getSelf().getId())
                         .toList(),
-                node -> session.call(
-                        node,
-                        Message.newBuilder()
-                                .setRecovery(RecoveryRequest.newBuilder().setLook(look)),
-                        5 * Session.SECOND));
+                RecoveryRequest.newBuilder().setLook(look));
     }
 }

@@ -14,6 +14,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.range.Remnants;
 import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.RangeDescriptor;
@@ -40,8 +41,15 @@ import org.jspecify.annotations.Nullable;
  * @param givenUp the nodes that must never serve again with their present disks
  * @param revivals in key order; together they have exactly the lost keys
  * @param damagedHomes the best copies of those homes that start empty for a bad block
+ * @param groundWithoutCopy the ground that would start empty
  */
-record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<Loan> loans, List<Copy> damagedHomes) {
+record Plan(
+        SpanSet lost,
+        SortedSet<Long> givenUp,
+        List<Revival> revivals,
+        List<Loan> loans,
+        List<Copy> damagedHomes,
+        SpanSet groundWithoutCopy) {
     /** The keys of a bad block in the best copy, at which an older copy may have items that it lacks. */
     record Loan(Span span, Copy lender, Copy best) {}
 
@@ -101,15 +109,23 @@ record Plan(SpanSet lost, SortedSet<Long> givenUp, List<Revival> revivals, List<
                 .map(Part::copy)
                 .distinct()
                 .toList();
-        return new Plan(lost, givenUp, revivals, loans, damagedHomes);
+        return new Plan(lost, givenUp, revivals, loans, damagedHomes, withoutCopy(leaderless, parts));
     }
 
-    /** The ground that would start empty. */
-    SpanSet groundWithoutCopy() {
-        return new SpanSet(revivals.stream()
-                .filter(revival -> revival.copies.isEmpty() && RangeKind.of(revival.span.start()) == RangeKind.GROUND)
-                .map(Revival::span)
+    /** A remnant has the descriptor of a whole range, and calls the keys that it lacks damaged. */
+    private static SpanSet withoutCopy(SpanSet leaderless, List<Part> parts) {
+        SpanSet bare = new SpanSet(leaderless.spans().stream()
+                .filter(Span.GROUND::overlaps)
+                .map(Span.GROUND::intersect)
                 .toList());
+        for (Part part : parts) {
+            SpanSet keys = new SpanSet(List.of(part.span));
+            if (Remnants.isName(part.copy.getFolder())) {
+                part.damaged.spans().forEach(keys::remove);
+            }
+            keys.spans().forEach(bare::remove);
+        }
+        return bare;
     }
 
     /** Cuts the span wherever a copy, a bad block or a known range begins or ends, and joins neighbours with the same best copy. */

@@ -36,7 +36,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * at a time, so that its memory is bounded; each pass reads all the ground.
  */
 final class Reconciler {
-    private static final int BATCH_BYTES = 128 << 10;
+    static final int BATCH_BYTES = 128 << 10;
     /** What a pass holds of an item with a short name. */
     private static final int ITEM_BYTES = 400;
 
@@ -123,16 +122,20 @@ final class Reconciler {
                         .collect(toSet()));
     }
 
-    /** Every home must be held. {@code mended} is told of each item that is changed or harmed. */
-    CompletableFuture<Void> mend(BiConsumer<ItemName, Verdict.Harm> mended) {
+    /** Every home must be held. The report is told of each item that is changed or harmed. */
+    CompletableFuture<Void> mend(Report report) {
         return claims.claimAll()
                 .thenCompose(_ ->
-                        eachPass(pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, mended))));
+                        eachPass(pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, report))));
+    }
+
+    /** After {@link #mend}, which leaves alone the changes that homes can finish. */
+    CompletableFuture<Void> finishPending() {
+        return new PendingWrites(session, claims).finish();
     }
 
     /** In rounds, each with as many rescued items as fit in memory. */
-    private CompletableFuture<Void> mend(
-            Span homes, List<Suspect> suspects, BiConsumer<ItemName, Verdict.Harm> mended) {
+    private CompletableFuture<Void> mend(Span homes, List<Suspect> suspects, Report report) {
         if (suspects.isEmpty()) {
             return completedFuture(null);
         }
@@ -146,8 +149,9 @@ final class Reconciler {
                     Map<Boolean, List<Suspect>> covered =
                             suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
                     List<Suspect> later = requireNonNull(covered.get(false));
-                    return mend(homes, requireNonNull(covered.get(true)), rescue.found(), mended)
-                            .thenComposeAsync(_ -> mend(homes, later, mended), session.loop);
+                    Key counted = later.isEmpty() ? homes.end() : homes.start();
+                    return mend(homes, requireNonNull(covered.get(true)), rescue.found(), counted, report)
+                            .thenComposeAsync(_ -> mend(homes, later, report), session.loop);
                 });
     }
 
@@ -175,10 +179,7 @@ final class Reconciler {
     }
 
     private CompletableFuture<Void> mend(
-            Span homes,
-            List<Suspect> suspects,
-            Map<ByteString, Change> found,
-            BiConsumer<ItemName, Verdict.Harm> mended) {
+            Span homes, List<Suspect> suspects, Map<ByteString, Change> found, Key counted, Report report) {
         List<Change> arrivals = new ArrayList<>();
         List<Change> departures = new ArrayList<>();
         List<Place> rows = new ArrayList<>();
@@ -203,9 +204,11 @@ final class Reconciler {
             }
             departures.addAll(verdict.departures());
             Optional.ofNullable(verdict.row()).ifPresent(rows::add);
-            mended.accept(ItemName.of(suspect.name()), harm);
+            report.mended(ItemName.of(suspect.name()), harm);
         }
-        return step(arrivals)
+        return report.harms
+                .save(counted)
+                .thenCompose(_ -> step(arrivals))
                 .thenCompose(_ -> step(departures))
                 .thenCompose(_ -> send(
                         homes,

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Survey.</b> Keys are lost if no range has led them for longer than an election takes.
  *   <li><b>Fence.</b> The servers that answer seal their replicas of those keys, and write off the silent ones.
  *   <li><b>Revive.</b> New ranges are founded from the best copies. They are held: they serve nothing yet.
- *   <li><b>Mend.</b> All homes are held too, and are made to agree with the ground.
+ *   <li><b>Mend.</b> All homes are held too, and are made to agree with the ground, which then takes their pending changes.
  *   <li><b>Release,</b> once the read leases of the old replicas have run out.
  * </ol>
  *
@@ -95,12 +95,15 @@ public final class Recovery {
      * code is {@code CONFLICT} if more would be lost than the operator has agreed to.
      *
      * @param plan from the {@link Findings} that the operator has read; without it the last look counts
+     * @param show tells the operator. Until it has returned, the servers keep the lists of harmed items for the next run.
      */
-    public CompletableFuture<Findings> start(boolean acceptLoss, @Nullable String plan) {
+    public CompletableFuture<Findings> start(boolean acceptLoss, @Nullable String plan, Consumer<Findings> show) {
         return completedFuture(null)
                 .thenComposeAsync(_ -> surveys.resolveSeeds(), session.loop)
                 .thenCompose(_ -> examine())
                 .thenCompose(state -> acceptLoss ? carryOut(state, plan) : look(state))
+                .thenRun(() -> show.accept(report.findings()))
+                .thenCompose(_ -> acceptLoss ? report.harms.forget() : completedFuture(null))
                 .thenApply(_ -> report.findings())
                 .whenComplete((_, _) -> session.close());
     }
@@ -111,9 +114,7 @@ public final class Recovery {
         return audit(state)
                 .thenCompose(_ -> looks.keep(
                         state.census,
-                        report.findings().needsRecovery()
-                                ? Consent.termsOf(state.census, state.plan)
-                                : Look.getDefaultInstance()));
+                        report.needsRepair() ? Consent.termsOf(state.census, state.plan) : Look.getDefaultInstance()));
     }
 
     /** The look holds until a run has finished, since one that stops may have stopped for the best copy. */
@@ -126,6 +127,8 @@ public final class Recovery {
     private CompletableFuture<State> examine() {
         return watch(new SpanSet(List.of(Span.ALL)), session.loop.nanos()).thenApply(state -> {
             report.examined(state.census, state.plan, !held().isEmpty());
+            report.harms.inherit(
+                    state.census.cluster(), surveys.losses(), state.plan.lost().isEmpty());
             return state;
         });
     }
@@ -192,7 +195,7 @@ public final class Recovery {
         if (state.plan.lost().isEmpty()) {
             return audit(state)
                     .thenCompose(_ -> enroll())
-                    .thenCompose(_ -> report.findings().needsRecovery()
+                    .thenCompose(_ -> report.needsRepair()
                             ? takeOver(state.census).thenCompose(_ -> mend(state))
                             : completedFuture(null))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
@@ -413,7 +416,7 @@ public final class Recovery {
         return holdAll.get()
                 // A leader that has joined or restarted since the fence has yet to get it.
                 .exceptionallyCompose(_ -> takeOver(state.census).thenCompose(_ -> holdAll.get()))
-                .thenCompose(_ -> reconciler.mend(report::mended))
+                .thenCompose(_ -> reconciler.mend(report))
                 .thenCompose(_ -> {
                     // Only now, since a verdict rests on the mark that its home had when it was lost.
                     long mark = Math.max(session.clock(), reconciler.highestVersion());
@@ -425,6 +428,9 @@ public final class Recovery {
                                             .addAllCuts(reconciler.backdatedCuts())));
                 })
                 .thenCompose(_ -> leasesOver)
+                .thenCompose(_ -> state.census.allKnow(PendingWrites.SINCE_BUILD)
+                        ? reconciler.finishPending()
+                        : completedFuture(null))
                 .thenCompose(_ -> hold(ground, false))
                 .thenCompose(_ -> hold(List.of(Span.HOMES), false));
     }

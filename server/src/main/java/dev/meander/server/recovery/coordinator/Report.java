@@ -3,10 +3,6 @@ package dev.meander.server.recovery.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
@@ -14,6 +10,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
+import dev.meander.wire.RecoveryRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers one run's {@link Findings}. */
 final class Report {
+    final Harms harms;
+
     private final Session session;
     private final Set<String> givenUp = new TreeSet<>();
-    private final Multiset<Verdict.Harm> harms = EnumMultiset.create(Verdict.Harm.class);
-    private final ListMultimap<Verdict.Harm, ItemName> harmed = LinkedListMultimap.create();
     private List<Findings.LostRange> lost = List.of();
     private List<String> unreadable = List.of();
     private String code = "";
@@ -34,6 +31,8 @@ final class Report {
 
     Report(Session session) {
         this.session = session;
+        this.harms = new Harms(losses -> session.leaveWith(
+                session.answering(), RecoveryRequest.newBuilder().setLosses(losses)));
     }
 
     /** A later plan takes the place of an earlier one, but what that one gave up stays given up. */
@@ -57,9 +56,12 @@ final class Report {
 
     void mended(ItemName name, Verdict.Harm harm) {
         disagreements++;
-        if (harms.add(harm, 1) < Findings.Items.NAMED) {
-            harmed.put(harm, name);
-        }
+        harms.add(name, harm);
+    }
+
+    /** False if all that is left of an earlier run is to show its lists. */
+    boolean needsRepair() {
+        return !lost.isEmpty() || unfinished || disagreements > 0;
     }
 
     Findings findings() {
@@ -68,14 +70,10 @@ final class Report {
                 code,
                 List.copyOf(givenUp),
                 unreadable,
-                unfinished,
+                unfinished || harms.hasInherited(),
                 disagreements,
-                items(Verdict.Harm.SET_BACK),
-                items(Verdict.Harm.LOST));
-    }
-
-    private Findings.Items items(Verdict.Harm harm) {
-        return new Findings.Items(harms.count(harm), List.copyOf(harmed.get(harm)));
+                harms.setBack(),
+                harms.gone());
     }
 
     private static boolean hasReplica(@Nullable Survey server, Span span) {

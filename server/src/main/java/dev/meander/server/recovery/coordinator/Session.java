@@ -44,6 +44,9 @@ final class Session {
     /** The run gives up when no range's leader has done anything for it in this time. */
     private static final long STUCK_NANOS = 60 * SECOND;
 
+    /** A call that takes longer may be waiting for room on a disk. */
+    private static final long SLOW_NANOS = 5 * SECOND;
+
     private static final int PARALLEL_CALLS = 8;
 
     final Loop loop;
@@ -101,14 +104,38 @@ final class Session {
         return found;
     }
 
-    /** Gives the reply, which may be a failure. */
+    /** Gives the reply, which may be a failure. Fails only if the call is slow, and its server's disk is too full to go on. */
     CompletableFuture<Message> call(String address, Message.Builder request, long timeoutNanos) {
         CompletableFuture<Message> reply = new CompletableFuture<>();
         calls.call(address, request, timeoutNanos, message -> {
             clock = Math.max(clock, message.getClock());
             reply.complete(message);
         });
+        if (timeoutNanos > SLOW_NANOS) {
+            watchForRoom(address, reply);
+        }
         return reply;
+    }
+
+    private void watchForRoom(String address, CompletableFuture<Message> awaited) {
+        var _ = sleep(SLOW_NANOS).thenRun(() -> {
+            if (awaited.isDone()) {
+                return;
+            }
+            RecoveryRequest.Builder request =
+                    RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.getDefaultInstance());
+            calls.call(address, message(request), SLOW_NANOS, reply -> {
+                RecoveryReply.Survey survey = reply.getRecoveryReply().getSurvey();
+                if (survey.getWaitsForRoom()) {
+                    awaited.completeExceptionally(new RecoveryException(
+                            Failure.Code.UNAVAILABLE,
+                            "the disk of " + survey.getSelf().getName()
+                                    + " is too full for it to take part. Free some space there, and run this again"));
+                } else {
+                    watchForRoom(address, awaited);
+                }
+            });
+        });
     }
 
     CompletableFuture<Message> call(long node, Message.Builder request, long timeoutNanos) {
@@ -133,6 +160,11 @@ final class Session {
                     }
                     return reply.getRecoveryReply();
                 });
+    }
+
+    /** Gives each server something to save. One of 0.3.0 refuses that, and a failing one may miss it: the others have it. */
+    CompletableFuture<Void> leaveWith(Collection<Long> nodes, RecoveryRequest.Builder request) {
+        return each(nodes, node -> call(node, message(request), 5 * SECOND));
     }
 
     /** For a server that may stop or restart before it answers. Fails only if it refuses, as it would again. */

@@ -60,6 +60,15 @@ class PlanTest {
     }
 
     @Test
+    void aRemnantIsNoCopyOfTheKeysThatItLacks() {
+        RangeDescriptor whole = range(1, Span.GROUND, 5);
+        Copy.Builder copy = copy(1, whole, 2, 50, whole).toBuilder().addDamaged(Wire.of(LEFT));
+        assertThat(plan(Span.GROUND, copy.build()).groundWithoutCopy().spans()).isEmpty();
+        copy.setFolder("remnant-1.5");
+        assertThat(plan(Span.GROUND, copy.build()).groundWithoutCopy().spans()).containsExactly(LEFT);
+    }
+
+    @Test
     void aRangeThatIsFrozenIntoALostOneIsLostToo() {
         RangeDescriptor right = range(2, RIGHT, 6);
         Copy.Builder leader = copy(2, right, 2, 3).toBuilder().setLeading(true);

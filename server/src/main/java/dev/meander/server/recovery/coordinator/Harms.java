@@ -1,0 +1,133 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Losses;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The items that are set back or given up. Mending erases the evidence of that, so the servers save these lists first, and
+ * keep them until a run has shown them to the operator. A run that follows an interrupted one adds to them.
+ */
+final class Harms {
+    /** Of the names that are saved of each list. */
+    private static final int SAVED_BYTES = 256 << 10;
+
+    private final Function<Losses, CompletableFuture<Void>> store;
+    private final Tally setBack = new Tally();
+    private final Tally gone = new Tally();
+    private boolean inherited;
+    private long cluster;
+    private long serial;
+    private boolean changed;
+
+    /** Earlier runs have counted all items with a home key before this. */
+    private Key counted = Key.FIRST_HOME;
+
+    Harms(Function<Losses, CompletableFuture<Void>> store) {
+        this.store = store;
+    }
+
+    /**
+     * Call before anything is added.
+     *
+     * @param sameLoss false if ranges are lost now, which may harm items that an earlier run has found sound
+     */
+    void inherit(long cluster, Losses saved, boolean sameLoss) {
+        this.cluster = cluster;
+        inherited = saved.getSetBack().getCount() + saved.getGone().getCount() > 0;
+        serial = saved.getSerial();
+        setBack.inherit(saved.getSetBack());
+        gone.inherit(saved.getGone());
+        if (sameLoss && saved.hasCountedTo()) {
+            counted = Wire.key(saved.getCountedTo());
+        }
+    }
+
+    boolean hasInherited() {
+        return inherited;
+    }
+
+    void add(ItemName name, Verdict.Harm harm) {
+        if (harm != Verdict.Harm.NONE) {
+            changed |= (harm == Verdict.Harm.LOST ? gone : setBack).add(name);
+        }
+    }
+
+    /** Before the items that have been added are mended. They include all with a home key before {@code end}. */
+    CompletableFuture<Void> save(Key end) {
+        if (!changed) {
+            return completedFuture(null);
+        }
+        changed = false;
+        return send(Losses.newBuilder()
+                .setSetBack(setBack.toSave())
+                .setGone(gone.toSave())
+                .setCountedTo(Wire.of(Key.max(counted, end))));
+    }
+
+    /** Once they have been shown. */
+    CompletableFuture<Void> forget() {
+        return setBack.count + gone.count == 0 ? completedFuture(null) : send(Losses.newBuilder());
+    }
+
+    private CompletableFuture<Void> send(Losses.Builder losses) {
+        return store.apply(losses.setCluster(cluster).setSerial(++serial).build());
+    }
+
+    Findings.Items setBack() {
+        return setBack.items();
+    }
+
+    Findings.Items gone() {
+        return gone.items();
+    }
+
+    private final class Tally {
+        final Set<ItemName> names = new LinkedHashSet<>();
+        long count;
+        /** Earlier runs have counted items that they have not named. */
+        boolean unnamed;
+
+        void inherit(Losses.Items saved) {
+            saved.getFirstList().forEach(name -> names.add(ItemName.of(name)));
+            count = saved.getCount();
+            unnamed = count > names.size();
+        }
+
+        /** False for one that an earlier run has counted, and has not got to mend. */
+        boolean add(ItemName name) {
+            if (names.contains(name) || (unnamed && name.homeKey().isBefore(counted))) {
+                return false;
+            }
+            count++;
+            if (names.size() < Findings.Items.NAMED) {
+                names.add(name);
+            }
+            return true;
+        }
+
+        Losses.Items.Builder toSave() {
+            Losses.Items.Builder saved = Losses.Items.newBuilder().setCount(count);
+            long bytes = 0;
+            for (ItemName name : names) {
+                bytes += name.bytes().length;
+                if (bytes <= SAVED_BYTES) {
+                    saved.addFirst(name.toWire());
+                }
+            }
+            return saved;
+        }
+
+        Findings.Items items() {
+            return new Findings.Items(count, List.copyOf(names));
+        }
+    }
+}
