@@ -301,7 +301,7 @@ public final class LeaseGrantor {
     private boolean mayRead(Holder holder) {
         RangeDescriptor range = replica.descriptor();
         boolean belongs = holder.replica == range.getLeaving()
-                ? !ReplicaMove.isRelieved(range, holder.replica)
+                ? !ReplicaMove.isRelieved(range, holder.replica, replica.self())
                 : holder.replica == range.getJoining()
                         || range.getMembers().getVotersList().contains(holder.replica);
         return belongs && leader.isEligible(holder.replica);

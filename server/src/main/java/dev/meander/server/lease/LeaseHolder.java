@@ -222,7 +222,7 @@ public final class LeaseHolder {
                 .setApplied(replica.applied())
                 .setReadMicros(reportedWork ? (float) readMicros.perSecond() : 0);
         if (ask) {
-            if (ReplicaMove.isRelieved(range, replica.self())) {
+            if (ReplicaMove.isRelieved(range, replica.self(), raft.leader())) {
                 giveUp();
                 report.setReleasedAt(range.getGeneration());
             } else if (replica.self() != range.getJoining() || !owner.awaitsRows()) {

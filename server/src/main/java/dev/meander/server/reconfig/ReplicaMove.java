@@ -98,9 +98,13 @@ public final class ReplicaMove {
         };
     }
 
-    /** A leaving replica serves until its successor does. It is then <em>relieved</em>, and gives its lease back. */
-    public static boolean isRelieved(RangeDescriptor range, long replica) {
+    /**
+     * A leaving replica serves until its successor does. It is then <em>relieved</em>, and gives its lease back. A leader
+     * never is: clients ask only voters, and it may be the only one that reads.
+     */
+    public static boolean isRelieved(RangeDescriptor range, long replica, long leader) {
         return replica == range.getLeaving()
+                && replica != leader
                 && (range.getJoining() == 0 || range.getReadersList().contains(range.getJoining()));
     }
 

@@ -102,9 +102,9 @@ class ReconfigurationTest {
 
         @Test
         void keepTheOldReplicaServingUntilTheNewOneDoes() {
-            assertThat(ReplicaMove.isRelieved(range, C)).isFalse();
+            assertThat(ReplicaMove.isRelieved(range, C, A)).isFalse();
             assertThat(ReplicaMove.isRelieved(
-                            range.toBuilder().addReaders(range.getJoining()).build(), C))
+                            range.toBuilder().addReaders(range.getJoining()).build(), C, A))
                     .isTrue();
         }
 
