@@ -14,7 +14,7 @@ Two disks of three were lost, and the third had a bad block with an item's secon
 A patch changes whatever older row it finds. On sound ground that is the right one. In a rebuild, a row of an older run or of a lending copy may stand in for the lost one. The result then had the home's version,
 so the comparison saw no harm.
 
-The twin needs no bad block: a home repeats a patch that it has as pending, on ground that was revived from a copy which lacks the write before it.
+The twin needs no bad block: a home repeats a patch that it has as pending, on ground that was revived from a copy which lacks the write before it. The tester showed that on real processes too.
 
 ## Fix
 

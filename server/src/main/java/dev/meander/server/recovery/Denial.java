@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds out which of some items are deleted, by what can be read of a damaged copy of their home. Those are the items
+ * Finds out which of some items are deleted, by what can be read of a copy of their home. Those are the items
  * whose version it has given out, and that neither its rows nor its log have, unless a bad block may hold their row.
  */
 final class Denial implements Disk.RowReader {
@@ -31,9 +31,10 @@ final class Denial implements Disk.RowReader {
             Consumer<RecoveryReply.Builder> done,
             Consumer<String> failed) {
         Denial denial = new Denial();
-        items.stream()
+        List<Place> known = items.stream()
                 .filter(item -> item.getVersion() <= home.getMeta().getMark())
-                .forEach(item -> denial.denied.add(ItemName.of(item.getName())));
+                .toList();
+        known.forEach(item -> denial.denied.add(ItemName.of(item.getName())));
         for (Command command : new Tail(home, shelf::record).commands()) {
             command.getHome().getWritesList().stream()
                     .filter(write -> !write.getDelete())
@@ -41,7 +42,9 @@ final class Denial implements Disk.RowReader {
             command.getHome().getMend().getRowsList().forEach(row -> denial.denied.remove(ItemName.of(row.getName())));
         }
         Runnable answer = () -> done.accept(RecoveryReply.newBuilder()
-                .addAllDenied(denial.denied.stream().map(ItemName::toWire).toList()));
+                .addAllGone(known.stream()
+                        .filter(item -> denial.denied.contains(ItemName.of(item.getName())))
+                        .toList()));
         shelf.read(home, denial, answer, failed);
     }
 

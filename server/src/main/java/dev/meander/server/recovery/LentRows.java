@@ -13,29 +13,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * The items that older copies have at the keys of a bad block in the best one. The block may have held few of the rows
  * at those keys, and nobody knows which. So at each key the newer version is taken, and the comparison with the homes
- * then removes the items that had gone from there.
+ * then removes the items that had gone from there. The block may also have hidden older rows of the best copy, so those
+ * that are known to have gone are left out.
  */
 final class LentRows {
     private final RowTable rows = new RowTable();
+    private final RowTable gone = new RowTable();
 
     void add(Change arrival) {
         ItemName name = ItemName.of(arrival.getName());
         Key key = StepService.keyOf(arrival);
-        rows.putRow(key, name.bytes(), newer(GroundRows.of(name, arrival), rows.take(key, name.bytes())));
+        RowTable table = arrival.getDeleted() ? gone : rows;
+        table.putRow(key, name.bytes(), newer(GroundRows.of(name, arrival), table.take(key, name.bytes())));
     }
 
     void clear() {
         rows.deleteRows(Span.GROUND);
+        gone.deleteRows(Span.GROUND);
     }
 
     /** Passes a copy's rows on to the reader, with those lent for the span among them. May run on the disk's thread. */
     Disk.RowReader mergedInto(Disk.RowReader reader, Span span) {
         RowTable left = rows.copyOf(span);
+        RowTable denied = gone.copyOf(span);
         return new Disk.RowReader() {
             @Override
             public void row(Key key, byte[] name, byte[] value) {
                 left.passBefore(key, name, reader);
-                reader.row(key, name, newer(value, left.take(key, name)));
+                byte[] last = denied.take(key, name);
+                if (last == null || Rows.version(last, 0) < Rows.version(value, 0)) {
+                    reader.row(key, name, newer(value, left.take(key, name)));
+                }
             }
 
             @Override

@@ -25,6 +25,7 @@ import dev.meander.wire.WireSpan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -193,25 +194,40 @@ public final class RecoveryService {
     }
 
     private void borrow(RecoveryRequest request, Consumer<Message.Builder> reply) {
-        Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
-        Span span = new Span(
-                Wire.key(request.getKey()), Wire.key(request.getBorrow().getEnd()));
-        open(
-                request.getBorrow().getSource(),
-                failed,
-                (shelf, copy) -> new Rebuild(replicas.states(), shelf, new LentRows(), failed)
-                        .run(
-                                copy,
-                                List.of(span),
-                                built -> answer(SetAsideSearch.pageOf(RowTable.of(built.rows()), span), reply)));
+        RecoveryRequest.Borrow borrow = request.getBorrow();
+        Span span = new Span(Wire.key(request.getKey()), Wire.key(borrow.getEnd()));
+        Set<Long> versions = Set.copyOf(borrow.getVersionsList());
+        rebuild(
+                borrow.getSource(),
+                span,
+                reply,
+                built -> answer(SetAsideSearch.pageOf(RowTable.of(built.rows()), span, versions), reply));
     }
 
     private void deny(RecoveryRequest.Deny deny, Consumer<Message.Builder> reply) {
+        if (deny.hasSpan()) {
+            rebuild(
+                    deny.getWitness(),
+                    Wire.span(deny.getSpan()),
+                    reply,
+                    built -> answer(GroundDenial.of(built, deny.getItemsList()), reply));
+            return;
+        }
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
         open(
-                deny.getHome(),
+                deny.getWitness(),
                 failed,
                 (shelf, home) -> Denial.run(shelf, home, deny.getItemsList(), denied -> answer(denied, reply), failed));
+    }
+
+    /** From the copy's own rows alone. */
+    private void rebuild(Copy source, Span span, Consumer<Message.Builder> reply, Consumer<Rebuild.Result> done) {
+        Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+        open(
+                source,
+                failed,
+                (shelf, copy) ->
+                        new Rebuild(replicas.states(), shelf, new LentRows(), failed).run(copy, List.of(span), done));
     }
 
     private void open(Copy source, Consumer<String> failed, BiConsumer<Shelf, ReplicaRecord> opened) {

@@ -9,6 +9,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.StepService;
@@ -49,10 +50,14 @@ final class SetAsideSearch implements Disk.RowReader {
         this.end = end;
     }
 
-    /** The first page of all the items of a span that has been rebuilt. */
-    static RecoveryReply.Builder pageOf(RowTable rows, Span span) {
+    /** The first page of the items of a span that has been rebuilt: those with these versions, or all if none is given. */
+    static RecoveryReply.Builder pageOf(RowTable rows, Span span, Set<Long> versions) {
         SetAsideSearch search = new SetAsideSearch(_ -> true, span.start(), span.end());
-        rows.passAll(search);
+        rows.passAll((key, name, value) -> {
+            if (versions.isEmpty() || (GroundRows.isItem(name) && versions.contains(Rows.version(value, 0)))) {
+                search.row(key, name, value);
+            }
+        });
         return search.finds().setNext(Wire.of(search.end));
     }
 

@@ -96,6 +96,9 @@ final class Surveyor {
                     found.record,
                     checker,
                     () -> {
+                        if (found.copy.getDamagedCount() > 0) {
+                            found.copy.addAllPatches(new Tail(found.record, found.shelf::record).patches());
+                        }
                         survey.addCopies(found.copy);
                         goOn.run();
                     },

@@ -1,6 +1,7 @@
 package dev.meander.server.recovery;
 
 import dev.meander.server.range.Commands;
+import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.RangeDescriptor;
@@ -56,6 +57,15 @@ final class Tail {
     /** Those that change rows or spans, in order. */
     List<Command> commands() {
         return commands;
+    }
+
+    /** The versions of the patches among the commands' steps. */
+    List<Long> patches() {
+        return commands.stream()
+                .flatMap(command -> command.getSteps().getStepsList().stream())
+                .filter(Change::hasPatch)
+                .map(Change::getVersion)
+                .toList();
     }
 
     /** The right range of each merge among the commands. */

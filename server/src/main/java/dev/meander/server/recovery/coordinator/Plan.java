@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param lost the keys that need new ranges
  * @param givenUp the nodes that must never serve again with their present disks
  * @param revivals in key order; together they have exactly the lost keys
- * @param damagedHomes the best copies of those homes that start empty for a bad block
+ * @param damagedHomes the copies of those homes that start empty for a bad block in the best one
  * @param groundWithoutCopy the ground that would start empty
  */
 record Plan(
@@ -50,8 +50,17 @@ record Plan(
         List<Loan> loans,
         List<Copy> damagedHomes,
         SpanSet groundWithoutCopy) {
-    /** The keys of a bad block in the best copy, at which an older copy may have items that it lacks. */
-    record Loan(Span span, Copy lender, Copy best) {}
+    /**
+     * The keys of a bad block in the best copy, at which it may lack items, or show some that had gone.
+     *
+     * @param lenders the next best copies, up to one that has no bad block there
+     * @param witness the best copy that is sound throughout, and from after the same recovery
+     */
+    record Loan(
+            Span span,
+            Copy best,
+            List<Copy> lenders,
+            @Nullable Copy witness) {}
 
     /**
      * One new range.
@@ -105,7 +114,7 @@ record Plan(
         }
         List<Copy> damagedHomes = revivals.stream()
                 .filter(revival -> revival.copies.isEmpty() && Span.HOMES.contains(revival.span.start()))
-                .flatMap(revival -> rank(parts, revival.span.start()).stream().limit(1))
+                .flatMap(revival -> ofBestRange(rank(parts, revival.span.start())))
                 .map(Part::copy)
                 .distinct()
                 .toList();
@@ -157,16 +166,26 @@ record Plan(
                         route == null ? null : route.range(),
                         ranked.stream().map(Part::copy).toList()));
             }
-            for (int i = 1;
-                    Span.GROUND.contains(start)
-                            && i < ranked.size()
-                            && ranked.get(i - 1).damaged.contains(start);
-                    i++) {
-                loans.add(new Loan(new Span(start, end), ranked.get(i).copy, ranked.getFirst().copy));
+            if (best != null && Span.GROUND.contains(start) && best.damaged.contains(start)) {
+                loans.add(loan(new Span(start, end), ranked));
             }
             previous = best;
             start = end;
         }
+    }
+
+    private static Loan loan(Span span, List<Part> ranked) {
+        List<Copy> copies = ranked.stream().map(Part::copy).toList();
+        long damaged = ranked.stream()
+                .takeWhile(part -> part.damaged.contains(span.start()))
+                .count();
+        long epoch = Ids.epochOf(copies.getFirst().getGeneration());
+        Copy witness = copies.stream()
+                .filter(copy -> copy.getDamagedCount() == 0 && Ids.epochOf(copy.getGeneration()) == epoch)
+                .findFirst()
+                .orElse(null);
+        return new Loan(
+                span, copies.getFirst(), copies.stream().skip(1).limit(damaged).toList(), witness);
     }
 
     /** The parts that have the key, best first. A bad block counts only between equal logs, since it may span many sound rows. */
@@ -174,6 +193,7 @@ record Plan(
         Map<Long, List<Part>> byRange = parts.stream()
                 .filter(part -> part.span.contains(key))
                 .sorted(BY_LOG.thenComparing(part -> !part.damaged.contains(key))
+                        .thenComparing(part -> part.damaged.isEmpty())
                         .thenComparing(part -> part.copy.getFolder().isEmpty())
                         .reversed())
                 .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toList()));
@@ -181,6 +201,12 @@ record Plan(
                 .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static Stream<Part> ofBestRange(List<Part> ranked) {
+        return ranked.stream()
+                .takeWhile(part -> part.copy.getRange().getId()
+                        == ranked.getFirst().copy.getRange().getId());
     }
 
     /** A home with rows missing would deny items that exist, and an older one would bring deleted ones back. It can be rebuilt from the ground instead. */
