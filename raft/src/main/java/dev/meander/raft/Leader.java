@@ -116,6 +116,12 @@ final class Leader {
         }
     }
 
+    void giveUpTransferTo(long replica) {
+        if (successor != null && successor.replica == replica) {
+            transferDeadline = tick;
+        }
+    }
+
     void tick() {
         tick++;
         lastAtTick = log.last();

@@ -186,6 +186,13 @@ public final class Raft {
         }
     }
 
+    /** Ends a transfer to that replica at the next tick, as if its time were up. */
+    public void giveUpTransferTo(long replica) {
+        if (leading() != null) {
+            leading().giveUpTransferTo(replica);
+        }
+    }
+
     public boolean transferring() {
         return leading() != null && leading().transferring();
     }

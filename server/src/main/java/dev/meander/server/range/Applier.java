@@ -28,6 +28,11 @@ final class Applier {
     private final Raft raft;
     private long applied;
 
+    /** The last entry whose rows had to be read first, and when that was found. */
+    private long unread;
+
+    private long unreadSinceNanos;
+
     Applier(Replica replica, ReplicaHost.Parts parts, long applied) {
         this.replica = replica;
         this.host = parts.host();
@@ -40,6 +45,11 @@ final class Applier {
 
     long applied() {
         return applied;
+    }
+
+    /** Whether the range is being loaded, or its next entry has been waiting for a read since then. */
+    boolean awaitsRows(long sinceNanos) {
+        return memory.isAwaited(replica) || (unread > applied && unreadSinceNanos <= sinceNanos);
     }
 
     /** For a snapshot. */
@@ -57,7 +67,12 @@ final class Applier {
             Leadership leadership = replica.leadership().orElse(null);
             LogEntry entry = raft.entry(applied + 1);
             Command command = commandAt(applied + 1);
-            if (changesRows(command) && (!memory.prepare(replica, command, nowNanos) || store.isBacklogged())) {
+            if (changesRows(command) && !memory.prepare(replica, command, nowNanos)) {
+                unreadSinceNanos = unread == applied + 1 ? unreadSinceNanos : nowNanos;
+                unread = applied + 1;
+                return;
+            }
+            if (changesRows(command) && store.isBacklogged()) {
                 return;
             }
             applied++;

@@ -7,6 +7,7 @@ import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.Replica.Status;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Absent;
+import dev.meander.wire.Declined;
 import dev.meander.wire.Grant;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.PeerBatch;
@@ -77,6 +78,12 @@ final class Inbox {
             // Without a leader any replica sends its copy: the absent one may be the missing vote.
             if (replica != null && (replica.raft().isLeader() || replica.raft().leader() == 0)) {
                 snapshotSender.send(replica, absent.getReplica());
+            }
+        }
+        for (Declined declined : batch.getDeclinedList()) {
+            Replica replica = table.get(declined.getRange());
+            if (replica != null) {
+                replica.raft().giveUpTransferTo(declined.getReplica());
             }
         }
         batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));

@@ -21,6 +21,7 @@ import dev.meander.server.lease.Quiescence;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.Step;
 import dev.meander.server.transport.Peers;
+import dev.meander.wire.Declined;
 import dev.meander.wire.Failure;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.RaftMessage;
@@ -333,9 +334,17 @@ public final class Replica implements Member {
         host.wake(this);
     }
 
+    /** A read of the usual length does not count. */
+    boolean isStalledForRows() {
+        return applier.awaitsRows(
+                services.loop().nanos() - services.map().failover().electionNanos() / 4);
+    }
+
     void receive(RaftMessage message) {
-        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && (memory.isAwaited(this) || isQuarantined())) {
-            // It could serve nothing until its rows are in. The leader asks again each tick, and then keeps the range.
+        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && (isStalledForRows() || isQuarantined())) {
+            // It could serve nothing until its rows are in. The leader takes no writes until it hears so.
+            peers.to(Ids.nodeOf(message.getFrom()))
+                    .addDeclined(Declined.newBuilder().setRange(id()).setReplica(self));
             return;
         }
         settleAccount();

@@ -32,6 +32,7 @@ final class Role {
     private long electedNanos;
     private long announcedTerm;
     private long leaderSeenNanos;
+    private int offers;
     private boolean warned;
     private long loggedLeader;
     private long loggedTerm;
@@ -55,19 +56,24 @@ final class Role {
                 && nowNanos - leaderSeenNanos > services.map().failover().electionNanos();
     }
 
-    /** A leader that cannot apply its first entry never gets a {@link Leadership}, which would hand over. */
+    /**
+     * A leader that cannot apply its first entry never gets a {@link Leadership}, which would hand over. A voter that
+     * waits for its rows too declines, so they are tried in turn.
+     */
     private void handOverUnbegun() {
-        raft.members().getVotersList().stream()
+        List<Long> fit = raft.members().getVotersList().stream()
                 .filter(voter -> voter != replica.self()
                         && raft.isActive(voter)
                         && raft.match(voter) == raft.lastIndex()
                         && peers.canLead(Ids.nodeOf(voter)))
-                .findFirst()
-                .ifPresent(raft::transferTo);
+                .toList();
+        if (!fit.isEmpty() && !raft.transferring()) {
+            raft.transferTo(fit.get(Math.floorMod(offers++, fit.size())));
+        }
     }
 
     void tick(long nowNanos) {
-        if (raft.isLeader() && leadership().isEmpty() && peers.shouldHandOver()) {
+        if (raft.isLeader() && leadership().isEmpty() && (peers.shouldHandOver() || replica.isStalledForRows())) {
             handOverUnbegun();
         }
         if (raft.leader() != 0) {
