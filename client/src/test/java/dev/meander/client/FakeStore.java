@@ -58,6 +58,7 @@ final class FakeStore {
     private final Map<List<Long>, WriteResult> receipts = new HashMap<>();
     private long version;
     private long floor;
+    int loweredRetentionMs;
 
     FakeStore(Loop loop) {
         this.loop = loop;
@@ -139,6 +140,10 @@ final class FakeStore {
             fetched.setItem(ground.get(key));
         } else if (notes.containsKey(key)) {
             fetched.setNote(notes.get(key).note);
+        } else if (loweredRetentionMs != 0) {
+            fetched.setLoweredRetentionMs(loweredRetentionMs)
+                    .setLoweredFloor(floor)
+                    .clearFloor();
         }
         return fetched.build();
     }

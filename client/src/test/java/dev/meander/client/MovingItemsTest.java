@@ -20,6 +20,8 @@ import dev.meander.wire.WireItem;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One bike, and a circle that two servers share: n1 is read early, and n2 late. */
 class MovingItemsTest {
@@ -106,6 +108,24 @@ class MovingItemsTest {
         });
 
         assertThat(cluster.failure(client.search(BOTH))).hasMessageContaining("lost track of bikes/b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 950})
+    void aRetentionThatHasBeenLoweredCountsThoughTheMapIsOlder(int delayMs) {
+        splitTheCircle();
+        slipWhileReading(() -> {
+            deleteAndForget();
+            cluster.server(1).replyDelayNanos = delayMs * MS;
+        });
+        cluster.store.loweredRetentionMs = 1000;
+
+        if (delayMs == 0) {
+            assertThat(search().items()).isEmpty();
+            assertThat(cluster.received(FETCH)).hasSize(1);
+        } else {
+            assertThat(cluster.failure(client.search(BOTH))).hasMessageContaining("lost track of bikes/b");
+        }
     }
 
     @Test

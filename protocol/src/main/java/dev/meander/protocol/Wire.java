@@ -60,6 +60,18 @@ public final class Wire {
         return all;
     }
 
+    /** For how long the range now keeps notes and receipts. */
+    public static int retentionMs(RangeDescriptor range) {
+        return range.getLoweredRetentionMs() == 0 ? range.getRetentionMs() : range.getLoweredRetentionMs();
+    }
+
+    /** The descriptor goes on showing the highest that it has had, since a client's map may be that old. */
+    public static RangeDescriptor.Builder withRetention(RangeDescriptor range, int millis) {
+        return range.toBuilder()
+                .setRetentionMs(Math.max(range.getRetentionMs(), millis))
+                .setLoweredRetentionMs(millis < range.getRetentionMs() ? millis : 0);
+    }
+
     public static boolean isMember(RangeDescriptor range, long replica) {
         Members members = range.getMembers();
         return members.getVotersList().contains(replica)

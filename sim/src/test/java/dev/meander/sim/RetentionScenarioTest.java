@@ -1,16 +1,23 @@
 package dev.meander.sim;
 
+import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
-import dev.meander.wire.ClusterStatus;
-import dev.meander.wire.RangeDescriptor;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.wire.FetchRequest;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.Message;
+import dev.meander.wire.Place;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RetentionScenarioTest {
@@ -30,17 +37,50 @@ class RetentionScenarioTest {
         stage.finish();
     }
 
-    /** A client with an old map would rely on notes that are gone. */
     @Test
-    void aLowerSettingDoesNot() {
+    void aLowerSettingTakesEffectAtOnceAndCanBeTakenBack() {
+        stage.populate(20);
         restartWith(1000);
-        stage.world.runFor(20 * SECONDS);
+        assertThat(retentions()).containsOnly(1000);
+        stage.populate(20);
+
+        restartWith(3000);
+        stage.world.runFor(10 * SECONDS);
         assertThat(retentions()).containsOnly(3000);
-        CompletableFuture<ClusterStatus> status = stage.client.client.status();
-        stage.cluster.await("a status", 11, status::isDone);
-        assertThat(status.join().getNoticesList())
-                .extracting(ClusterStatus.Problem::getWhat)
-                .contains("The servers have notes.retention-ms=1000, and some ranges have 3000.");
+        stage.finish();
+    }
+
+    /** A client of 0.3.0 knows only the retention in its map, and takes a floor of 0 for a replica that is behind. */
+    @Test
+    void aNoteThatIsForgottenSoonerIsNotShownAsLongGoneToAnOldClient() {
+        restartWith(1000);
+        Point first = stage.town.place();
+        stage.put(bike(0), first);
+        stage.put(bike(0), stage.town.place());
+        Place left = Place.newBuilder()
+                .setName(bike(0).stored().toWire())
+                .setCell(first.cell())
+                .setVersion(1)
+                .build();
+        assertThat(fetch(left).hasItem()).as("found by its note").isTrue();
+
+        stage.world.runFor(2 * SECONDS);
+
+        Fetched forgotten = fetch(left);
+        assertThat(forgotten.getContentCase()).isEqualTo(Fetched.ContentCase.CONTENT_NOT_SET);
+        assertThat(forgotten.getFloor()).isZero();
+        assertThat(forgotten.getLoweredFloor()).isPositive();
+        assertThat(forgotten.getLoweredRetentionMs()).isEqualTo(1000);
+    }
+
+    private Fetched fetch(Place place) {
+        SimLoop loop = new SimLoop(stage.cluster.network.add("reader" + stage.world.now(), 0));
+        Message.Builder request =
+                Message.newBuilder().setFetch(FetchRequest.newBuilder().addPlaces(place));
+        List<Message> reply = new ArrayList<>();
+        new Calls(loop, stage.cluster.network.attach(loop)).call("n1:7000", request, SECONDS, reply::add);
+        stage.cluster.await("a reply", 2, () -> !reply.isEmpty());
+        return reply.getFirst().getFetchReply().getResults(0);
     }
 
     private void restartWith(int millis) {
@@ -53,8 +93,6 @@ class RetentionScenarioTest {
     }
 
     private List<Integer> retentions() {
-        return stage.cluster.ranges(Span.ALL).stream()
-                .map(RangeDescriptor::getRetentionMs)
-                .toList();
+        return stage.cluster.ranges(Span.ALL).stream().map(Wire::retentionMs).toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.meander.server.base;
 
+import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.wire.RangeDescriptor;
 
@@ -20,7 +21,7 @@ public interface Member {
 
     /** For how long notes and receipts are kept. */
     default long retentionNanos() {
-        return descriptor().getRetentionMs() * 1_000_000L;
+        return Wire.retentionMs(descriptor()) * 1_000_000L;
     }
 
     /** How long a lease lasts. */

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.ClusterStatus.Problem;
 import dev.meander.wire.Server;
@@ -83,17 +84,14 @@ final class Notices {
         }
         long wanted = values.getFirst();
         map.routes(Span.ALL).stream()
-                .mapToLong(route -> route.range().getRetentionMs())
+                .mapToLong(route -> Wire.retentionMs(route.range()))
                 .filter(millis -> millis != wanted)
                 .findFirst()
-                .ifPresent(
-                        millis -> notices.add(
-                                Problems.problem(
-                                        "The servers have " + setting.key + "=" + wanted + ", and some ranges have "
-                                                + millis + ".",
-                                        millis < wanted
-                                                ? "A range takes it up once one server has led it for that long, after `meander upgrade`."
-                                                : "It cannot be lowered. Restart the servers, one at a time, with the ranges' value.")));
+                .ifPresent(millis -> notices.add(Problems.problem(
+                        "The servers have " + setting.key + "=" + wanted + ", and some ranges have " + millis + ".",
+                        millis < wanted
+                                ? "A range takes it up once one server has led it for that long, after `meander upgrade`."
+                                : "A range takes it up as soon as it has a leader, after `meander upgrade`.")));
     }
 
     private void addIfDiffering(String what, Function<Setup, String> property, String remedy) {

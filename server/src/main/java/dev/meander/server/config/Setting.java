@@ -37,7 +37,7 @@ public enum Setting {
             30_000,
             1000,
             3_600_000,
-            "How long notes and receipts are kept; bounds a query's duration and a write's retries. It can be raised but not lowered"),
+            "How long notes and receipts are kept; bounds a query's duration and a write's retries"),
     PACE_MICROS(
             "replication.pace-us",
             2000,

@@ -1,5 +1,7 @@
 package dev.meander.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
@@ -62,9 +64,19 @@ final class Pursuit {
         if (trail != null && trail.end != null) {
             return trail.end.fetch(trail.cell, name);
         }
-        return trail == null || trail.last == null
+        if (trail != null && trail.last != null) {
+            return state.leftBehind(place, name).setNote(trail.last);
+        }
+        int lowered = fetched.hasItem()
+                ? 0
+                : requireNonNull(replicas.owning(name.groundKey(place.getCell())))
+                        .descriptor()
+                        .getLoweredRetentionMs();
+        return lowered == 0
                 ? fetched
-                : state.leftBehind(place, name).setNote(trail.last);
+                : fetched.setLoweredRetentionMs(lowered)
+                        .setLoweredFloor(fetched.getFloor())
+                        .clearFloor();
     }
 
     private Map<Place, Trail> trails() {

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
     /** The cluster version from which ranges may differ in their retention. */
-    private static final int RAISES_RETENTION = 2;
+    private static final int CHANGES_RETENTION = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
@@ -338,12 +338,12 @@ public final class Leadership {
                 nowNanos,
                 grantor.complete(),
                 services.map().failover().stallNanos(),
-                services.version().current() < RAISES_RETENTION
+                services.version().current() < CHANGES_RETENTION
                         ? 0
                         : services.settings().nanos(Setting.RETENTION_MS));
-        int earned = retention.earnedMillis(nowNanos);
-        if (earned != 0 && isSteady() && !replica.isHeld()) {
-            take(Step.redescribe(replica.descriptor().toBuilder().setRetentionMs(earned)));
+        int due = retention.dueMillis(nowNanos);
+        if (due != 0 && isSteady() && !replica.isHeld()) {
+            take(Step.redescribe(Wire.withRetention(replica.descriptor(), due)));
         }
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;

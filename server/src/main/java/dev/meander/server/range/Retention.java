@@ -7,7 +7,7 @@ import java.util.function.LongPredicate;
 /**
  * Has a range forget its notes or receipts, once this leader has itself seen them complete for the retention time.
  * A leader may keep them for longer than the descriptor says. Once it has done so for that long, the descriptor may
- * promise it. It never promises less than before, since a client's map may be old.
+ * promise it. A shorter time goes into the descriptor first, so no replica forgets sooner than it says.
  */
 final class Retention {
     private static final int SAMPLES_PER_RETENTION = 16;
@@ -29,6 +29,9 @@ final class Retention {
 
     private long keptSinceNanos;
 
+    /** This server's setting, or 0 while that cannot take effect. */
+    private long wantedNanos;
+
     /** {@code forget} proposes to forget up to a mark, and says whether it could. */
     Retention(Member replica, RangeState state, LongPredicate forget) {
         this.replica = replica;
@@ -36,8 +39,11 @@ final class Retention {
         this.forget = forget;
     }
 
-    /** The retention that the descriptor may now be raised to, or 0. */
-    int earnedMillis(long nowNanos) {
+    /** The retention that the descriptor should now be changed to, or 0. */
+    int dueMillis(long nowNanos) {
+        if (wantedNanos != 0 && wantedNanos < replica.retentionNanos()) {
+            return (int) (wantedNanos / 1_000_000);
+        }
         return keptNanos > replica.retentionNanos() && nowNanos - keptSinceNanos >= keptNanos
                 ? (int) (keptNanos / 1_000_000)
                 : 0;
@@ -45,6 +51,7 @@ final class Retention {
 
     @SuppressWarnings("ReferenceEquality") // the very same state
     void tick(RangeState current, long nowNanos, long complete, long stallNanos, long wantedNanos) {
+        this.wantedNanos = wantedNanos;
         long keep = Math.max(wantedNanos, replica.retentionNanos());
         if (keep != keptNanos || state != current) {
             keptNanos = keep;

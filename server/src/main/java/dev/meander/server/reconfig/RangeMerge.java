@@ -61,7 +61,7 @@ public final class RangeMerge {
                 && Reconfiguration.isSteady(right)
                 && left.getHeldBy() == 0
                 && right.getHeldBy() == 0
-                && left.getRetentionMs() == right.getRetentionMs()
+                && Wire.retentionMs(left) == Wire.retentionMs(right)
                 && nodes(right).equals(nodes(left));
         MergeIntent.Builder intent =
                 MergeIntent.newBuilder().setRight(right.getId()).setRightGeneration(right.getGeneration());
@@ -125,8 +125,11 @@ public final class RangeMerge {
                 right.getFrozenInto() == left.getId() && right.getFrozenAt() == left.getGeneration(),
                 "range %s is not frozen for this merge",
                 right.getId());
+        RangeDescriptor highest = left.toBuilder()
+                .setRetentionMs(Math.max(left.getRetentionMs(), right.getRetentionMs()))
+                .build();
         return new Step.Propose(Command.newBuilder()
-                .setMerge(left.toBuilder()
+                .setMerge(Wire.withRetention(highest, Wire.retentionMs(left))
                         .clearMerge()
                         .setSpan(left.getSpan().toBuilder()
                                 .setEndCell(right.getSpan().getEndCell())

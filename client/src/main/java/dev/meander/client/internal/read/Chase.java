@@ -123,15 +123,16 @@ final class Chase extends Fetch {
             missed(want.name);
             return true;
         }
-        if (fetched.getFloor() < version) {
+        if (Math.max(fetched.getFloor(), fetched.getLoweredFloor()) < version) {
             noteRefusal("its replicas have not caught up with a move of " + want.name);
             return false;
         }
         // The key's note has been forgotten. That is harmless only if the note was complete before the query began.
         Route route = cluster.map.route(want.key);
         untraced = want.name;
-        keptNanos = Math.min(
-                keptNanos, route == null ? 0 : USABLE_RETENTION * route.range().getRetentionMs() * 1e6);
+        int listed = route == null ? 0 : Wire.retentionMs(route.range());
+        int retentionMs = fetched.getLoweredRetentionMs() == 0 ? listed : fetched.getLoweredRetentionMs();
+        keptNanos = Math.min(keptNanos, USABLE_RETENTION * retentionMs * 1e6);
         return true;
     }
 

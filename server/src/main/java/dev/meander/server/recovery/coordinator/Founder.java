@@ -62,6 +62,8 @@ final class Founder {
                 .setGeneration(Ids.firstGeneration(epoch))
                 .setLeaseMs(newest.map(RangeDescriptor::getLeaseMs).orElse(census.most(Survey::getLeaseMs)))
                 .setRetentionMs(newest.map(RangeDescriptor::getRetentionMs).orElse(census.most(Survey::getRetentionMs)))
+                .setLoweredRetentionMs(
+                        newest.map(RangeDescriptor::getLoweredRetentionMs).orElse(0))
                 .build();
     }
 
