@@ -184,8 +184,8 @@ class Query extends GroundRead<Piece> {
         boolean named = withSpans || wasRefused() || metColdGround;
         asked = true;
         QueryRequest.Builder request = request()
-                .setWindowMicros(
-                        window.microsToAsk(peer, pieces.get(0).route().range().getRetentionMs(), sole))
+                .setWindowMicros(window.microsToAsk(
+                        peer, Wire.retentionMs(pieces.get(0).route().range()), sole))
                 .setLaterPage(paging)
                 .setOneRange(lateReplies > 1);
         ground.begun().forEach(request::addReadUpTo);
