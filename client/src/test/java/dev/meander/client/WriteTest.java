@@ -227,6 +227,40 @@ class WriteTest {
     }
 
     @Test
+    void eachFoldedPutHasItsOwnTimeout() {
+        save(put("warm", "up"));
+        leader.refuse(WRITE, Code.IN_DOUBT, 10_000);
+        CompletableFuture<Outcome> first = client.write(put("x", "1"));
+        cluster.loop.runFor(100 * MS);
+        CompletableFuture<Outcome> old = client.write(put("x", "2"));
+        cluster.loop.runFor(9_800 * MS);
+        CompletableFuture<Outcome> young = client.write(put("x", "3"));
+
+        cluster.loop.runFor(400 * MS);
+        assertThat(List.of(first, old)).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(young).isNotDone();
+        cluster.loop.runFor(9_400 * MS);
+        assertThat(young).isNotDone();
+        cluster.loop.runFor(400 * MS);
+        assertThat(cluster.failure(young).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aFoldedPutInFlightOutlivesThoseThatItStandsFor() {
+        AsyncClient hasty = cluster.client(options -> options.withTimeout(Duration.ofSeconds(1)));
+        cluster.loop.await(hasty.write(put("warm", "up")));
+        leader.replyDelayNanos = 700 * MS;
+        CompletableFuture<Outcome> first = hasty.write(put("x", "1"));
+        CompletableFuture<Outcome> old = hasty.write(put("x", "2"));
+        cluster.loop.runFor(600 * MS);
+
+        assertThat(cluster.loop.await(hasty.write(put("x", "3"))).saved()).isTrue();
+        assertThat(first).isCompletedWithValueMatching(Outcome::saved);
+        assertThat(cluster.failure(old).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(text("x")).isEqualTo("3");
+    }
+
+    @Test
     void aBatchRidesOutOverloadAndSplitHomesInFewRequests() {
         cluster.publishing = false;
         cluster.place(new Span(Key.home(Long.MAX_VALUE / 2), Key.CONTROL), 4, 5, 6);

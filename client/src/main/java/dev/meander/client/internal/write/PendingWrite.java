@@ -31,7 +31,11 @@ public final class PendingWrite {
     private final long homeCell;
     private final int bytes;
 
+    final long ownDeadlineNanos;
+    /** The earliest of its own and those of the puts that it stands for. */
     long deadlineNanos;
+    /** It stands for puts that have been taken out of a released write, and holds no place in its name's line. */
+    boolean shed;
     /** 0 until it is first sent. */
     long stamp;
 
@@ -78,6 +82,7 @@ public final class PendingWrite {
         this.index = index;
         this.homeCell = write.name.homeKey().cell();
         this.bytes = OVERHEAD_BYTES + write.name.bytes().length + write.bytes();
+        this.ownDeadlineNanos = deadlineNanos;
         this.deadlineNanos = deadlineNanos;
     }
 
@@ -102,6 +107,31 @@ public final class PendingWrite {
         superseded.add(earlier);
         deadlineNanos = earlier.deadlineNanos;
         earlier.superseded = List.of();
+    }
+
+    /**
+     * For a write whose deadline has come. Gives what must end: all of it, or only the superseded puts whose time is up,
+     * which have fared as it has so far.
+     */
+    PendingWrite takeLate(long nowNanos) {
+        if (ownDeadlineNanos <= nowNanos) {
+            return this;
+        }
+        int late = 1;
+        while (late < superseded.size() && superseded.get(late).ownDeadlineNanos <= nowNanos) {
+            late++;
+        }
+        PendingWrite last = superseded.get(late - 1);
+        last.superseded = new ArrayList<>(superseded.subList(0, late - 1));
+        last.shed = true;
+        last.stamp = stamp;
+        last.inDoubt = inDoubt;
+        last.overloaded = overloaded;
+        last.misstamped = misstamped;
+        last.refusal = refusal;
+        superseded.subList(0, late).clear();
+        deadlineNanos = superseded.isEmpty() ? ownDeadlineNanos : superseded.get(0).ownDeadlineNanos;
+        return last;
     }
 
     Write toWire() {

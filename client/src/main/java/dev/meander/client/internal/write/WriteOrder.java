@@ -98,7 +98,7 @@ final class WriteOrder {
         if (pending.done) {
             return;
         }
-        if (pending.stamp != 0) {
+        if (pending.stamp != 0 && !pending.shed) {
             tellStamps(pending, outcome.error());
         }
         pending.done = true;
@@ -107,7 +107,7 @@ final class WriteOrder {
             bytes += earlier.bytes();
         }
         giveBack(1 + pending.superseded.size(), bytes);
-        Line line = lines.remove(pending.write.name);
+        Line line = pending.shed ? null : lines.remove(pending.write.name);
         if (line != null && !line.waiting.isEmpty()) {
             lines.put(pending.write.name, line);
             release.accept(line.waiting.remove());

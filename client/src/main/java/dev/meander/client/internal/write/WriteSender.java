@@ -113,10 +113,11 @@ final class WriteSender {
                 if (request.deadlineNanos <= now) {
                     request.deadlineNanos = Long.MAX_VALUE;
                     for (PendingWrite pending : request.writes) {
+                        if (pending.deadlineNanos <= now && !pending.done) {
+                            late.add(pending.takeLate(now));
+                        }
                         if (pending.deadlineNanos > now) {
                             request.deadlineNanos = Math.min(request.deadlineNanos, pending.deadlineNanos);
-                        } else if (!pending.done) {
-                            late.add(pending);
                         }
                     }
                 }

@@ -143,7 +143,8 @@ public final class Writer implements Lanes.Owner {
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.CLOSED);
         } else if (pending.deadlineNanos <= now) {
-            expire(pending, route, now);
+            expire(pending.takeLate(now), route, now);
+            file(pending, now);
         } else if (route == null) {
             if (cluster.isHopeless(null)) {
                 refuse(pending, cluster.unavailable(null, ""));
