@@ -152,6 +152,11 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.dropLayer(layer));
     }
 
+    /** See {@link AsyncClient#endRestore}. */
+    public void endRestore(long number) {
+        await(() -> async.endRestore(number));
+    }
+
     /** Hands over each page on the calling thread. The export is whole only if this returns normally. */
     public void export(Collection<String> layers, Consumer<List<Item>> onPage) {
         read(async.export(layers), onPage);

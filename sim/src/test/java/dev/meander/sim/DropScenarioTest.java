@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
@@ -346,6 +348,37 @@ class DropScenarioTest {
         stage.world.runFor(15 * World.SECONDS);
 
         assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);
+    }
+
+    /** It stalls before it asks, or once its drop has a name. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreThatStallsAtItsEndDoesNotEndALaterOne(boolean named) {
+        Stage stage = withDistantHome(1);
+        SimClient stalled = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(60)));
+        long first = beginRestore(stage);
+        List<Runnable> heal = named ? holdUpStart(stage, stalled) : List.of();
+        CompletableFuture<Long> early = named ? begin(stalled, client -> client.endRestore(first)) : null;
+        stage.world.runFor(World.SECONDS);
+        assertThat(call(stage, client -> client.endRestore(first)).join()).isOne();
+        long second = beginRestore(stage);
+
+        heal.forEach(Runnable::run);
+        CompletableFuture<Long> end = named ? early : begin(stalled, client -> client.endRestore(first));
+        stage.cluster.await("the late end", 30, end::isDone);
+
+        assertThat(end.join()).isZero();
+        assertThat(call(
+                        stage,
+                        client -> client.write(
+                                Write.put("bikes", "b0", 1, 2, new byte[0]).restoring(second))))
+                .isCompletedWithValueMatching(Outcome::saved);
+        assertThat(call(stage, client -> client.endRestore(second)).join()).isOne();
+    }
+
+    private static long beginRestore(Stage stage) {
+        Write ledger = Write.put(LayerNames.RESTORE, "progress", -90, 0, new byte[0]);
+        return call(stage, client -> client.write(ledger)).join().version();
     }
 
     /** The layer's own home has cut, and the distant one hears nothing of that. The planner leaves both where they are. */

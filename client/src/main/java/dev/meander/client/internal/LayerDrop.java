@@ -16,11 +16,14 @@ import java.util.function.LongConsumer;
  */
 public final class LayerDrop {
     private final Scope scope;
+    private final long restore;
     private final LongConsumer onDeleted;
     private DropReply last;
 
-    public LayerDrop(Scope scope, String layer, LongConsumer onDeleted) {
+    /** @param restore unless 0, the number of the only restore that the drop may end */
+    public LayerDrop(Scope scope, String layer, long restore, LongConsumer onDeleted) {
         this.scope = scope;
+        this.restore = restore;
         this.onDeleted = onDeleted;
         this.last = DropReply.newBuilder()
                 .setDrop(Drop.newBuilder().setLayer(layer))
@@ -28,7 +31,7 @@ public final class LayerDrop {
     }
 
     public void start() {
-        Drop drop = last.getDrop();
+        Drop drop = last.getDrop().toBuilder().setRestore(restore).build();
         Message request = Message.newBuilder().setDrop(drop).build();
         new Locate(scope, LayerNames.homeKey(drop.getLayer()), request, reply -> replied(reply.getDropReply()))
                 .resume();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** Runs the drops of the layers whose keys this server's homes lead, and keeps those of its homes' cuts going. */
 public final class DropService {
@@ -51,7 +52,8 @@ public final class DropService {
             steps.handle(request.getDropStep(), reply);
             return;
         }
-        Drop drop = request.getDrop();
+        long restore = request.getDrop().getRestore();
+        Drop drop = request.getDrop().toBuilder().clearRestore().build();
         if (drop.getLayer().isEmpty() || Utf8.encodedLength(drop.getLayer()) > ItemName.MAX_LAYER_BYTES) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8"));
             return;
@@ -64,7 +66,9 @@ public final class DropService {
             return;
         }
         LayerHome own = new LayerHome(services, replicas.rollback, home, leader, reservations, drop.getLayer());
-        if (drop.getStamp() == 0) {
+        if (restore != 0 && own.comesAfterRestore(drop, restore)) {
+            awaitOthers(drop, (HomeState) home.state(), own, reply);
+        } else if (drop.getStamp() == 0) {
             reply.accept(
                     Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(own.name())));
         } else if (!own.admits(drop)) {
@@ -72,6 +76,19 @@ public final class DropService {
         } else {
             join(drop, own, reply);
         }
+    }
+
+    /** In place of a drop whose work another has taken on. */
+    private void awaitOthers(Drop drop, HomeState state, LayerHome home, Consumer<Message.Builder> reply) {
+        runs.values().removeIf(DropRun::hasEnded);
+        Stream.concat(state.unfinishedDrops(), runs.keySet().stream())
+                .filter(other -> other.getLayer().equals(drop.getLayer()))
+                .findFirst()
+                .ifPresentOrElse(
+                        other -> join(other, home, reply),
+                        () -> reply.accept(Message.newBuilder()
+                                .setDropReply(
+                                        DropReply.newBuilder().setDrop(drop).setDone(true))));
     }
 
     private void join(Drop drop, LayerHome home, Consumer<Message.Builder> reply) {

@@ -72,6 +72,12 @@ record LayerHome(
         return !reservations.take(drop, leader) && state().wouldCut(drop) && state().lastCut(layer) >= drop.getStamp();
     }
 
+    /** Whether another drop has ended that restore, so that this one would end a later. */
+    boolean comesAfterRestore(Drop drop, long restore) {
+        return restore <= state().meta().getRestoreEnded()
+                && !state().report(drop).hasCut();
+    }
+
     /** Whether some drop of the layer that was named by this version may yet make a cut. */
     boolean isCutting(long namedBy) {
         return reservations.hasAny(layer, namedBy, leader)

@@ -90,8 +90,11 @@ final class Ledger {
     }
 
     /** From then on every home refuses the restore's writes, and takes everybody else's. */
-    void close() {
-        client.dropLayer(LAYER);
+    void close(long number) {
+        client.endRestore(number);
+        if (client.get(LAYER, ID).filter(ledger -> number(ledger) != number).isPresent()) {
+            throw conflict("this restore had ended already, and another has begun");
+        }
     }
 
     private long items() {

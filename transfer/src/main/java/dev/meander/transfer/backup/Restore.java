@@ -74,7 +74,7 @@ public final class Restore {
             });
             if (left.get() == 0) {
                 retry.run(() -> ledger.check(number, backup.lasting()));
-                retry.run(ledger::close);
+                retry.run(() -> ledger.close(number));
             }
             return left.get();
         }
