@@ -1,6 +1,6 @@
 # Servers that were only cut off went on serving after `recover` had given them up
 
-**Fixed** for a small part of a larger cluster. **Open** for the rest.
+**Fixed** for the writes of a minority of a cluster of five or more, unless the rest is one zone, and for its answers, unless it has all three replicas of the range. **Open** otherwise.
 
 **Found by** a model reading the code, and shown on real processes by a model testing the operator's tools.
 
@@ -8,14 +8,22 @@
 
 **Cause.** They are a majority of their old ranges, and learnt that they were given up only from a server that they could reach.
 
-**Fix.** A server may lead a range only under a `MembershipLease`: within 6 s, all the range's voters or half of the cluster (eight at most) have taken something that it sent. A fenced server takes nothing from one that
+**Fix.** A server may lead a range only under a `MembershipLease`: within 6 s, half of the cluster has taken something that it sent. A fenced server takes nothing from one that
 is given up. So 6 s after the fence the lease is over, and `recover` waits for that before it founds anything. The echoes in ordinary batches renew it; a server with too few peers asks others for its record, which 0.3.0 answers too.
+
+The first fix let eight servers, or all three voters of a range, stand for half of the cluster. Both have gone:
+
+- **Eight servers.** Above sixteen servers, each asks one of its contacts every 150 ms, and the answer says how long ago every server was known to run (`Presences`). The disks that those servers had given up travel with it.
+  Otherwise a bystander that reaches both sides could pass word of a fenced server to one that it has given up. For about 10 s after `meander upgrade` eight are still enough, since nobody has had word of the rest yet.
+- **All three voters.** Such a range needs a quorum for writes, but within 18 s, so that slow gossip on busy servers does not hold up sound ranges. A recovery that gives up three servers or more waits that long.
+  We first stopped its queries too, and `FaultScenarioTest.aQueryAnswersWithEveryServerFrozenButThoseOfItsRange` failed, rightly.
 
 A range without the lease has no leader. Gating only its answers would have let the far side repair it onto three of its own servers, and would have left `recover` nothing to mend where most servers really are dead.
 
 | Weighed | Why not |
 |---|---|
 | A lease from the control range | Queries would need it, and the pair may be its majority. |
+| A link to half of the cluster | 200 new TLS links for each of 400 servers, all just after a failure. |
 | A fixed jury for each server | The loss of a zone would take most of some juries, and stop sound servers. |
 | Half of the cluster, whatever the zones | Our first rule. Five servers with three in one zone stopped when that zone did, which `FoundingScenarioTest` showed. All but one zone is now enough too. |
 | The same lease for the control range | It holds no item, and one that is behind with its reports was then not replaced in time. |
@@ -27,11 +35,11 @@ A range without the lease has no leader. Gating only its answers would have let 
 |---|---|
 | Two of three servers | Stop at the first failure. No fix is possible. |
 | Half of a cluster or more | Stop at the loss of a minority of the servers or, for exactly half, at the loss of one of two rooms. |
-| All servers but those of one zone | Stop at the loss of a zone. |
-| All three replicas of a range | Stop ground whose own servers are all sound, against promises 4 and 5. `recover` founds such ground empty only by `--plan`. |
-| Eight servers or more, and under half of a cluster of more than sixteen | Have each server keep links to half of the cluster, or pass a count of them on. That is possible, and was not tried. |
+| All servers but those of one zone | Stop every range at one fault, the loss of a zone, though each has its majority. They are a minority only if that zone has most of the servers. |
+| All three replicas of a range, as to queries | Make a query need other servers than those of its ground, against promise 5. `recover` founds such ground empty only by `--plan`. |
 
-**Cost.** In a cluster of five or more, a range with two replicas of three stops when under half of the servers are in touch, and the others are not all in one zone. It serves again when enough return, or after `recover`. A recovery takes 6 s longer. A server with few peers, of which one is silent, sends up to 16 small calls
+**Cost.** In a cluster of five or more, ranges stop when under half of the servers are in touch, and the others are not all in one zone: after 6 s. With all three replicas only their writes stop, after 18 s. They serve again when enough return, or after `recover`. A recovery takes 6 or 18 s longer.
+Above sixteen servers each makes 7 calls a second, whose answers have 10 bytes a server: 27 kB/s at 400. In the simulator, a range of 400 servers kept a leader throughout the silent loss of a zone. At cluster version 1 eight servers are still enough. A server with few peers, of which one is silent, sends up to 16 small calls
 every 3 s. Servers of 0.3.0 hold no such lease, and its `recover` does not wait.
 
-**Test.** `CutOffScenarioTest`. The expected failures are its `threeReplicasThatWereOnlyCutOffSaveNothingAfterARecovery`, and `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `KnownIssuesScenarioTest`.
+**Test.** `CutOffScenarioTest` and `LargeCutOffScenarioTest`. The expected failures are the stale answer in `threeReplicasThatWereOnlyCutOffSaveNothingAfterARecovery`, and `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `KnownIssuesScenarioTest`.

@@ -4,6 +4,7 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.protocol.RangeKind;
 import dev.meander.sim.check.Area;
@@ -85,8 +86,22 @@ class CutOffScenarioTest {
     }
 
     @Test
-    void aRangeWithAllItsReplicasNeedsNoOtherServer() {
+    void aRangeWithAllItsReplicasNeedsOtherServersOnlyToGoOnWriting() {
+        List<Runnable> resumes = others.stream().map(Machine::pause).toList();
+        stage.world.runFor(12 * SECONDS);
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).error()).isNull();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(theirs.readNow(AT_PARIS).hits()).hasSize(1);
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).error()).hasMessageContaining("fewer than half");
+        resumes.getFirst().run();
+        assertServesOn();
+    }
+
+    @Test
+    void theLastThreeServersAreRecoveredWithAllThatTheyHave() {
         others.forEach(machine -> machine.stop(true));
+        stage.world.runFor(20 * SECONDS);
+        operator.recover();
         assertServesOn();
     }
 
@@ -112,13 +127,17 @@ class CutOffScenarioTest {
     @Test
     void threeReplicasThatWereOnlyCutOffSaveNothingAfterARecovery() {
         cutOff(holders);
-        operator.recover();
-        boolean saved = theirs.writeNow(Edit.put(bike(0), PARIS)).saved();
+        Operator.Run run = operator.carryOut(operator.look());
+        stage.cluster.await("new ranges", 60, () -> run.hasSaid("Founding"));
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).saved()).isFalse();
+        run.await();
+
+        MeanderException error = theirs.readNow(AT_PARIS).error();
         KnownIssue.shows(
                 "given up",
-                () -> assertThat(saved)
-                        .as("saved by servers that were given up")
-                        .isFalse());
+                () -> assertThat(error)
+                        .as("the error of servers that were given up")
+                        .isNotNull());
     }
 
     private void assertServesOn() {

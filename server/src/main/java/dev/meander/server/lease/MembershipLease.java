@@ -4,10 +4,11 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Member;
 import dev.meander.wire.Members;
+import dev.meander.wire.Presence;
 import dev.meander.wire.Server;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +18,18 @@ import java.util.stream.Stream;
  * Stops servers that a recovery may have given up while they were cut off together. Two of them are a majority of their
  * range, so Raft alone would let them go on.
  *
- * <p>A server <em>vouches</em> for this one at t by taking a batch, or answering a question, that was sent at t. One that
- * a recovery has fenced does neither for a server that was given up. A range may be led here only if, within the last
- * term, all its voters have vouched, or a <em>quorum</em>: half of the servers that hold replicas, all of them but for one
- * other zone, or {@link #ENOUGH}.
- * So one term after its fence, a recovery has stopped every range with a voter that it has reached, unless it has failed
- * to reach a whole quorum.
+ * <p>A server <em>vouches</em> for this one at t by taking a batch, or answering a question, that was sent at t, or
+ * through others ({@link Presences}). One that a recovery has fenced does none of that for a server that was given up. A
+ * range may be led here only if a <em>quorum</em> has vouched within the last term: half of the servers that hold
+ * replicas, or all of them but for one other zone. A range whose three voters all vouch is led regardless, since a query
+ * must need no other server. But it takes writes only for {@link #WHOLE_RANGE_TERMS}, which leaves slack for slow gossip.
+ *
+ * <p>So that long after its fence, no server that a recovery gave up saves a write, unless the recovery has failed to reach
+ * a whole quorum.
  */
 public final class MembershipLease {
-    /** About as many as a server is in touch with anyway. Half of a large cluster would take a link to each. */
-    public static final int ENOUGH = 8;
+    /** About as many as a server is in touch with anyway. They are a quorum at a cluster version without gossip. */
+    public static final int IN_TOUCH = 8;
 
     /** Up to this many servers, a range's own majority is a quorum. */
     public static final int SMALL_CLUSTER = 4;
@@ -36,29 +39,58 @@ public final class MembershipLease {
 
     public static final int WHOLE_RANGE_TERMS = 3;
 
+    /** The cluster version that has {@link Presence}. */
+    private static final int GOSSIP_SINCE = 2;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final long self;
     private final ClusterMap map;
+    private final ClusterVersion version;
     private final long termNanos;
+    private final Presences presences;
     private final Map<Long, Long> vouchedNanos = new HashMap<>();
+
+    /** Of those who have vouched at first hand. */
+    private final Map<Long, Long> contactNanos = new HashMap<>();
 
     /** It is known to hold until then, which saves counting for each batch. */
     private long sureUntilNanos = NEVER;
 
+    /** A little past an upgrade, so that gossip has time to get round. */
+    private long fewSufficeUntilNanos = NEVER;
+
     private List<Long> holders = List.of();
     private long countedAt = -1;
 
-    public MembershipLease(long self, ClusterMap map, long termNanos) {
+    public MembershipLease(long self, ClusterMap map, ClusterVersion version, long termNanos) {
         this.self = self;
         this.map = map;
+        this.version = version;
         this.termNanos = termNanos;
+        this.presences = new Presences(self, map, WHOLE_RANGE_TERMS * termNanos);
     }
 
     public void vouched(long node, long sentNanos) {
         if (node != self) {
+            contactNanos.merge(node, sentNanos, Math::max);
             vouchedNanos.merge(node, sentNanos, Math::max);
         }
+    }
+
+    /** Takes the answer to a question that was sent at this moment. */
+    public void heard(Presence presence, long sentNanos) {
+        presences.hear(presence, sentNanos).forEach((node, nanos) -> vouchedNanos.merge(node, nanos, Math::max));
+        vouchedNanos.remove(self);
+    }
+
+    public Presence presence(long nowNanos) {
+        return presences.tell(nowNanos);
+    }
+
+    /** Whether a quorum is more than a server is in touch with. */
+    public boolean needsGossip() {
+        return map.serverCount() > 2 * IN_TOUCH && version.current() >= GOSSIP_SINCE;
     }
 
     /** Whether a quorum has vouched within the last term. */
@@ -69,38 +101,48 @@ public final class MembershipLease {
         return nowNanos < sureUntilNanos || hasQuorumSince(nowNanos - termNanos);
     }
 
+    /** The control range saves and shows no item. */
     public boolean mayLead(Member replica, long nowNanos) {
-        return holds(nowNanos) || needsNoQuorum(replica, nowNanos - termNanos);
-    }
-
-    /** Whether the batches that come anyway may soon be too few for one of these replicas, so that servers must be asked. */
-    public boolean needsRenewal(Collection<? extends Member> replicas, long nowNanos) {
-        vouchedNanos.values().removeIf(nanos -> nanos <= nowNanos - termNanos);
-        long lately = nowNanos - termNanos / 3;
-        return !hasQuorumSince(lately) && !replicas.stream().allMatch(replica -> needsNoQuorum(replica, lately));
-    }
-
-    /** Within the last term. */
-    public boolean hasVouched(long node, long nowNanos) {
-        return hasVouchedSince(node, nowNanos - termNanos);
-    }
-
-    /**
-     * The control range saves and shows no item. A disk that is gone has no say: a recovery with two servers gives it the
-     * third seat.
-     */
-    private boolean needsNoQuorum(Member replica, long nanos) {
         return RangeKind.of(replica.descriptor()) == RangeKind.CONTROL
-                || voters(replica.raft().members()).allMatch(node -> hasVouchedSince(node, nanos) || isGone(node));
+                || holds(nowNanos)
+                || isWholeSince(replica, nowNanos - termNanos);
+    }
+
+    /** For a range that {@link #mayLead}. */
+    public boolean mayWrite(Member replica, long nowNanos) {
+        return holds(nowNanos)
+                || RangeKind.of(replica.descriptor()) == RangeKind.CONTROL
+                || hasQuorumSince(nowNanos - WHOLE_RANGE_TERMS * termNanos);
+    }
+
+    /** Whether what comes anyway may soon be too little, so that more servers must be asked. */
+    public boolean needsRenewal(long nowNanos) {
+        vouchedNanos.values().removeIf(nanos -> nanos <= nowNanos - WHOLE_RANGE_TERMS * termNanos);
+        return !hasQuorumSince(nowNanos - termNanos / 3);
+    }
+
+    /** Those who have vouched at first hand, and not too long ago to be asked again. */
+    public List<Long> contacts(long nowNanos) {
+        contactNanos.values().removeIf(nanos -> nanos <= nowNanos - termNanos);
+        return List.copyOf(contactNanos.keySet());
+    }
+
+    private boolean isWholeSince(Member replica, long nanos) {
+        Members members = replica.raft().members();
+        return members.getVotersCount() >= WHOLE_RANGE
+                && voters(members).allMatch(node -> hasVouchedSince(node, nanos));
     }
 
     private boolean hasQuorumSince(long nanos) {
         if (map.serverCount() <= SMALL_CLUSTER) {
             return true;
         }
+        if (version.current() < GOSSIP_SINCE) {
+            fewSufficeUntilNanos = Math.max(fewSufficeUntilNanos, nanos + termNanos);
+        }
         long inTouch =
                 1 + vouchedNanos.values().stream().filter(at -> at > nanos).count();
-        return inTouch >= ENOUGH
+        return (inTouch >= IN_TOUCH && nanos < fewSufficeUntilNanos)
                 || holders().size() <= Math.max(SMALL_CLUSTER, 2 * inTouch)
                 || lacksOneZoneAtMost(nanos);
     }

@@ -136,6 +136,12 @@ public final class Leadership {
         if (!raft.hasQuorumOf(member -> !peers.logHangs(Ids.nodeOf(member)))) {
             return refusal(Failure.Code.UNAVAILABLE, "no_majority", "has no majority whose disks are working");
         }
+        if (!host.mayWrite(replica)) {
+            return refusal(
+                    Failure.Code.UNAVAILABLE,
+                    "no_majority",
+                    "takes no writes while its leader reaches fewer than half of the servers");
+        }
         if (!replica.account.mayPropose(unappliedBytes)) {
             return refusal(Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress");
         }

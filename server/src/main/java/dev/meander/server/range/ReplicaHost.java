@@ -85,6 +85,9 @@ interface ReplicaHost {
 
     SplitPolicy newSplitPolicy(Replica replica);
 
+    /** False if a recovery may have given this server up. */
+    boolean mayWrite(Replica replica);
+
     /** For people: why peers have long not confirmed that this server's disk is no old copy, or whom a range without a majority misses; or null. */
     @Nullable
     String whyStuck(Replica replica, boolean lacksMajority);

@@ -131,7 +131,10 @@ public final class Replicas {
         this.snapshotReceiver =
                 new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
         this.membership = new MembershipLease(
-                services.node(), services.map(), Cadence.patienceMs(services.settings()) * 1_000_000);
+                services.node(),
+                services.map(),
+                services.version(),
+                Cadence.patienceMs(services.settings()) * 1_000_000);
         this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender, membership);
         for (ReplicaRecord record : saved.replicas()) {
             RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
@@ -468,6 +471,11 @@ public final class Replicas {
         @Override
         public SplitPolicy newSplitPolicy(Replica replica) {
             return new SplitPolicy(strain.viewOf(replica), services);
+        }
+
+        @Override
+        public boolean mayWrite(Replica replica) {
+            return membership.mayWrite(replica, services.loop().nanos());
         }
 
         @Override

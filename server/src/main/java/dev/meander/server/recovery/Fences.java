@@ -32,14 +32,15 @@ import java.util.function.Consumer;
  *   <li>A server that has stood still for as long as a recovery takes asks others for its own record. Until it has an
  *       answer it takes no batch, so it renews no lease and commits nothing.
  *   <li>A server that hears from too few others asks for its record too, to renew its {@link MembershipLease}.
+ *       In a large cluster each keeps asking those that it is in touch with, whose answers bring word of the rest.
  * </ul>
  */
 final class Fences {
     private static final int MAX_ASKED = 8;
+    private static final int GOSSIPS_PER_TERM = 40;
     private static final long RETRY_NANOS = 50_000_000;
 
     private final Services services;
-    private final ReplicaAdmin replicas;
     private final MembershipLease membership;
     private final long stallNanos;
     /** The nodes that have yet to answer since the last stall. */
@@ -48,9 +49,9 @@ final class Fences {
     private long awakeNanos;
     private long awakeMicros;
     private long deadlineNanos;
+    private boolean gossiping;
 
     Fences(Services services, ReplicaAdmin replicas) {
-        this.replicas = replicas;
         this.membership = replicas.membership();
         this.services = services;
         this.stallNanos = Cadence.patienceMs(services.settings()) * 1_000_000;
@@ -62,23 +63,42 @@ final class Fences {
     private void watch() {
         noteAwake();
         renewMembership();
+        if (!gossiping) {
+            gossip();
+        }
         services.loop().schedule(stallNanos / 4, this::watch);
+    }
+
+    private void gossip() {
+        gossiping = membership.needsGossip();
+        if (!gossiping) {
+            return;
+        }
+        List<Long> contacts = membership.contacts(services.loop().nanos());
+        Server other = contacts.isEmpty()
+                ? null
+                : services.map().server(contacts.get(services.loop().random().nextInt(contacts.size())));
+        if (other != null) {
+            askForRecord(other, stallNanos, _ -> {});
+        }
+        services.loop().schedule(stallNanos / GOSSIPS_PER_TERM, this::gossip);
     }
 
     /** Asks those who have answered lately, and as many others. */
     private void renewMembership() {
         long now = services.loop().nanos();
-        if (!membership.needsRenewal(replicas.all(), now)) {
+        if (!membership.needsRenewal(now)) {
             return;
         }
         List<Server> others = othersShuffled();
         others.removeIf(other -> other.getState() == Server.State.REPLACED);
+        List<Long> contacts = membership.contacts(now);
         Set<Server> chosen = others.stream()
-                .filter(other -> membership.hasVouched(other.getId(), now))
-                .limit(MembershipLease.ENOUGH)
+                .filter(other -> contacts.contains(other.getId()))
+                .limit(MembershipLease.IN_TOUCH)
                 .collect(toCollection(LinkedHashSet::new));
         chosen.addAll(others);
-        for (Server other : Iterables.limit(chosen, 2 * MembershipLease.ENOUGH)) {
+        for (Server other : Iterables.limit(chosen, 2 * MembershipLease.IN_TOUCH)) {
             askForRecord(other, stallNanos, _ -> {});
         }
     }
@@ -114,6 +134,9 @@ final class Fences {
 
     RecoveryReply.Builder recordOf(long node) {
         RecoveryReply.Builder reply = RecoveryReply.newBuilder().setStalled(!awaited.isEmpty());
+        if (membership.needsGossip()) {
+            reply.setPresence(membership.presence(services.loop().nanos()));
+        }
         Server record = services.map().server(node);
         return record == null ? reply : reply.setRecord(record);
     }
@@ -176,6 +199,7 @@ final class Fences {
                 services.map().learn(reply.getRecord());
                 if (!isGivenUp(services.node())) {
                     membership.vouched(other.getId(), sentNanos);
+                    membership.heard(reply.getPresence(), sentNanos);
                 }
             }
             then.accept(reply);
