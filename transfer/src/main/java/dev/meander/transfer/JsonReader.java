@@ -195,9 +195,19 @@ final class JsonReader {
         }
         boolean found = false;
         if (json.isExpectedStartObjectToken()) {
+            boolean foreignCrs = false;
             for (String name = json.nextName(); name != null; name = json.nextName()) {
-                json.nextToken();
-                found |= findLists(json, path + "." + name, line);
+                boolean object = json.nextToken() == JsonToken.START_OBJECT;
+                boolean crs = name.equals("crs") && !json.isExpectedStartArrayToken();
+                if (crs) {
+                    foreignCrs = Crs.isForeign(JsonText.of(json));
+                } else {
+                    found |= findLists(json, path + "." + name, line);
+                }
+                // A text of that name counts only beside a list of items.
+                if (foreignCrs && (found || (crs && object))) {
+                    throw new BadFileException("line " + line.getAsLong() + ": " + Crs.FOREIGN);
+                }
             }
         }
         return found;

@@ -46,7 +46,7 @@ final class JsonRecord {
     }
 
     /**
-     * After the last member. A feature's properties come to the top, and those with a value win over its own members.
+     * After the last member. Its properties come to the top. In a feature, those with a value win over its own members.
      *
      * @param wanted names of columns, of which those with dots are looked for in nested members
      */
@@ -56,15 +56,21 @@ final class JsonRecord {
             remove("bbox");
             remove("properties");
         }
+        boolean feature = isFeature();
         JsonRecord inner = properties;
         if (inner != null) {
             for (int i = 0; i < inner.names.size(); i++) {
-                if (!inner.cells.get(i).isEmpty() || !names.contains(inner.names.get(i))) {
-                    remove(inner.names.get(i));
-                    put(inner.names.get(i), inner.cells.get(i));
+                String name = inner.names.get(i);
+                int own = names.indexOf(name);
+                String column = own < 0 || feature || cells.get(own).isEmpty() ? name : "properties." + name;
+                if (own < 0 || !inner.cells.get(i).isEmpty()) {
+                    remove(column);
+                    put(column, inner.cells.get(i));
+                }
+                if (inner.nested.containsKey(name)) {
+                    nested.put(column, inner.nested.get(name));
                 }
             }
-            nested.putAll(inner.nested);
         }
         for (String path : wanted) {
             int dot = path.indexOf('.');

@@ -171,6 +171,8 @@ class ExactImportTest {
                 "{`id`:`a`,`geometry`:{`type`:`Point`," + ED50 + ",`coordinates`:[2,1]}}",
                 "{`id`:`a`,`geometry`:{`type`:`GeometryCollection`," + ED50
                         + ",`geometries`:[{`type`:`Point`,`coordinates`:[2,1]}]}}",
+                "{`status`:`ok`,`data`:{" + ED50 + ",`features`:[{`id`:`a`,`lat`:1,`lon`:2}]}}",
+                "{`status`:`ok`,`data`:{`features`:[{`id`:`a`,`lat`:1,`lon`:2}],`crs`:`EPSG:4230`}}",
                 "{`crs`:`EPSG:4230`,`features`:[{`id`:`a`,`lat`:1,`lon`:2}]}"
             })
     void anotherDatumStopsTheImportWhereverItIsNamed(String text) {
@@ -178,6 +180,14 @@ class ExactImportTest {
                 .isInstanceOf(BadFileException.class)
                 .hasMessageContaining("WGS 84");
         assertThat(read("a.geojson", text.replace("4230", "4326")).items()).containsExactly("default/a 1.0 2.0 ");
+    }
+
+    @Test
+    void onlyAFeaturesPropertiesTakeThePlaceOfItsOwnMembers() {
+        assertThat(read("a.jsonl", """
+                        {`id`:`a`,`lat`:1,`lon`:2,`properties`:{`id`:`venue`,`lat`:3,`value`:`x`}}
+                        {`id`:`b`,`geometry`:{`type`:`Point`,`coordinates`:[2,1]},`properties`:{`id`:`venue`}}
+                        """).items()).containsExactly("default/a 1.0 2.0 x", "default/venue 1.0 2.0 ");
     }
 
     @Test
