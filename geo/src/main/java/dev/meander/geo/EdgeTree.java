@@ -12,8 +12,9 @@ final class EdgeTree {
     private final S2Point centre;
     private final double radius;
 
-    // Where a leaf's edge starts, and the unit normal of its plane.
+    // The ends of a leaf's edge, and the unit normal of its plane.
     private final S2Point start;
+    private final S2Point end;
     private final S2Point normal;
 
     private final @Nullable EdgeTree left;
@@ -22,6 +23,7 @@ final class EdgeTree {
     /** An edge of less than half a great circle. */
     EdgeTree(S2Point start, S2Point end) {
         this.start = start;
+        this.end = end;
         // Twice start × end, without the cancellation that a short edge would suffer.
         normal = S2Point.normalize(S2Point.crossProd(S2Point.add(start, end), S2Point.sub(end, start)));
         centre = S2Point.mul(S2Point.add(start, end), 0.5);
@@ -36,6 +38,7 @@ final class EdgeTree {
         this.centre = centre;
         this.radius = radius;
         start = centre;
+        end = centre;
         normal = centre;
     }
 
@@ -61,7 +64,11 @@ final class EdgeTree {
         if (left != null && right != null) {
             return left.isNear(point, distance) || right.isNear(point, distance);
         }
-        // The ball ends where the edge does, so what is left is to be near the edge's plane.
-        return Math.abs(S2Point.sub(point, start).dotProd(normal)) <= distance;
+        S2Point fromStart = S2Point.sub(point, start);
+        S2Point fromEnd = S2Point.sub(point, end);
+        boolean alongside = fromStart.dotProd(S2Point.crossProd(normal, start)) >= 0
+                && fromEnd.dotProd(S2Point.crossProd(end, normal)) >= 0;
+        return (alongside ? Math.abs(fromStart.dotProd(normal)) : Math.min(fromStart.norm(), fromEnd.norm()))
+                <= distance;
     }
 }

@@ -146,6 +146,15 @@ class PolygonTest {
     }
 
     @Test
+    void anEdgeOfNearlyHalfTheGlobeEndsAtItsVertices() {
+        Polygon polygon = of(ring(-89.99999, 0, 89.99999, 0, 0, 10));
+        assertThat(polygon.contains(89.99999, 0)).isTrue();
+        assertThat(polygon.contains(45, 0)).isTrue();
+        assertThat(polygon.contains(90, 0)).isFalse();
+        assertThat(polygon.contains(-90, 0)).isFalse();
+    }
+
+    @Test
     void groundInsideAHoleIsNotMet() {
         Polygon polygon = of(SQUARE, ring(1, 1, 1, 9, 9, 9, 9, 1));
         assertThat(new Circle(5, 5, 100_000).covering()).noneMatch(polygon::meets);
