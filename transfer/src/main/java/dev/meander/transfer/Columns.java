@@ -24,6 +24,8 @@ final class Columns {
     private static final Pattern BACKWARDS =
             Pattern.compile("(?i)[(\\[]\\s*+(?:°|deg(?:rees)?+\\.?)?+[\\s_]*+(?:w|west|s|south)\\s*+[)\\]]");
 
+    private static final Pattern RADIANS = Pattern.compile("(?i)[(\\[]\\s*+rad(?:ians?+)?+\\.?\\s*+[)\\]]");
+
     final List<String> names;
 
     /** The columns that hold no field. */
@@ -66,7 +68,7 @@ final class Columns {
                     + quote(names) + "; name the " + field.label() + " with " + field.flag());
         }
         if (found.length > 0) {
-            refuseCountingBack(field, names.get(found[0]));
+            refuseOtherUnits(field, names.get(found[0]));
             positions.put(field, found[0]);
         }
         if (found.length > 1) {
@@ -74,13 +76,26 @@ final class Columns {
         }
     }
 
-    /** Under such a heading 74 means -74, or the heading is wrong and -74 is there already. */
-    private static void refuseCountingBack(Field field, String name) {
+    /** Under a heading such as {@code (W)}, 74 means -74, or the heading is wrong and -74 is there already. */
+    private static void refuseOtherUnits(Field field, String name) {
         if ((field == Field.LAT || field == Field.LON)
                 && BACKWARDS.matcher(name).find()) {
             throw new BadFileException("the column " + quote(name) + " counts towards the west or south; make those"
                     + " degrees negative, and take that out of its name");
         }
+        if ((field == Field.LAT || field == Field.LON) && RADIANS.matcher(name).find()) {
+            throw new BadFileException("the column " + quote(name) + " is in radians; convert it to degrees");
+        }
+    }
+
+    /** Whether the cells are a header too, and have one of these fields in another column. */
+    boolean isContradictedBy(List<String> cells) {
+        if (hasPosition(cells) || score(cells, Map.of()) < 3) {
+            return false;
+        }
+        return positions.entrySet().stream()
+                .anyMatch(field -> count(cells, Map.of(), field.getKey())
+                        > count(cells.stream().skip(field.getValue()).limit(1).toList(), Map.of(), field.getKey()));
     }
 
     private String ambiguity(Field field, int one, int other) {

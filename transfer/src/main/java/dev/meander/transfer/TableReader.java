@@ -43,6 +43,10 @@ final class TableReader {
                 if (line == header.line() && header.present()) {
                     continue;
                 }
+                if (line > header.line() && columns.isContradictedBy(cells)) {
+                    throw new BadFileException(
+                            "line " + line + " is another header, with other columns; import each table by itself");
+                }
                 // Sorting a file moves its header down among the rows.
                 pastTitle = pastTitle || line > header.line() || columns.hasPosition(cells);
                 if (!pastTitle) {

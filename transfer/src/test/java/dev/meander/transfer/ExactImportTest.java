@@ -191,6 +191,22 @@ class ExactImportTest {
     }
 
     @Test
+    void aSecondHeaderInAnotherOrderStopsTheImport() {
+        assertThatThrownBy(() -> read("a.csv", "id,lat,lon\na,1,2\nid,lon,lat\nb,4,3\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("line 3 is another header");
+        assertThat(read("a.csv", "id,lat,lon\na,1,2\nID,Lat,Lon\nb,3,4\n").items())
+                .containsExactly("default/a 1.0 2.0 ", "default/b 3.0 4.0 ");
+    }
+
+    @Test
+    void radiansAreNotTakenForDegrees() {
+        assertThatThrownBy(() -> read("a.csv", "id,Latitude (rad),Longitude [radians]\na,0.9,0.2\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("radians; convert");
+    }
+
+    @Test
     void aCellWithAnotherDatumIsABadRow() {
         Reading reading = read("a.tsv", "id\tgeom\na\t{`type`:`Point`," + ED50 + ",`coordinates`:[2,1]}\n");
         assertThat(reading.bad).singleElement().asString().contains("WGS 84");
