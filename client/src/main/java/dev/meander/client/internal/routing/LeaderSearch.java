@@ -13,6 +13,7 @@ public final class LeaderSearch {
     private final List<Peer> tried = new ArrayList<>(0);
     private long term;
     private boolean leaderDown;
+    private boolean leaderRefused;
 
     /** The home that a server last called unavailable, or 0 if its refusal named none. */
     private long unavailableRange;
@@ -65,7 +66,16 @@ public final class LeaderSearch {
         return leaderDown;
     }
 
+    /**
+     * Whether this says better than the earlier refusals what is unavailable. A replica that does not lead gives its home as
+     * a hint, and may only be cut off from a leader that has named the ground.
+     */
+    public boolean isBestReason(Failure failure) {
+        return failure.getCode() == Failure.Code.UNAVAILABLE && (failure.getHintsCount() == 0 || !leaderRefused);
+    }
+
     public void calledUnavailable(Failure failure) {
+        leaderRefused |= failure.getHintsCount() == 0;
         unavailableRange = failure.getHintsCount() == 0
                 ? 0
                 : failure.getHints(0).getRange().getId();

@@ -241,7 +241,7 @@ public final class Writer implements Lanes.Owner {
         Failure failure = result.getFailure();
         pending.overloaded = failure.getCode() == Failure.Code.OVERLOADED;
         pending.misstamped = failure.getCode() == Failure.Code.STALE_STAMP;
-        if (pending.tour == null || failure.getCode() == Failure.Code.UNAVAILABLE) {
+        if (pending.tour == null || pending.tour.isBestReason(failure)) {
             pending.refusal = failure.getMessage();
         }
         switch (failure.getCode()) {
