@@ -143,7 +143,8 @@ public final class Leadership {
                     "takes no writes while its leader reaches fewer than half of the servers");
         }
         if (!replica.account.mayPropose(unappliedBytes)) {
-            return refusal(Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress");
+            return refusal(
+                    Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress (range_overloaded)");
         }
         return null;
     }
