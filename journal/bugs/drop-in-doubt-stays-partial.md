@@ -29,8 +29,13 @@ therefore ended all renewals, and such a drop stayed partial: 28 of 40 items wer
 - A home that still cannot tell, because it was revived too, makes a backdated cut: at the end of the copy that it came from, if that had not seen the drop, and otherwise at the drop's stamp.
   Any cut that was lost was higher, so this deletes nothing that was put after the drop's end. `recover` makes it before the home takes writes again: when the drop's next run made it, what was patched in between escaped.
 
-What is left: with both homes revived, an item stays if it was patched unknown to the copy that its home comes from. Its row is newer than anything that the copies know, and so is that of an item which was put after a
-drop that had ended in the lost history. No row says when its item was created, and keeping an item is the lesser harm. A fix is left to try: rows could keep the version of the put that made them. That costs 8 bytes a row and a new row format, on the ground too, since such a home is mended from there. A drop that began at cluster version 1 is backdated to its stamp.
+- With both homes revived, an item stayed if it was patched unknown to the copy that its home comes from. Its row is newer than anything that the copies know, and so is that of an item which was put after a
+  drop that had ended in the lost history. But no drop ends before all ground has erased it. So each ground range keeps the highest stamp that it has erased, and where that is below the drop's, `recover` deletes such rows (`UnfinishedDrops`).
+  Raising the home's cut to the newest of those rows was weighed first: after a split of the home, one part's versions say nothing of the other's.
+- A backdated cut of a restore's layer did not end the restore, so a revived home refused all writes. It now ends those that began before it.
+
+What is left: the item still stays if its ground has erased a later drop of another layer, since one stamp stands for all layers, or if the drop began at cluster version 1. Keeping an item is then the lesser harm.
+A stamp for each recent layer would narrow that. Only the version of an item's creation would close it, and that must be in the ground's row, since the home's is what was lost: 8 bytes a row and a new row format, which was not tried.
 
 ## Cost
 
@@ -39,4 +44,4 @@ Cluster version 2. A drop in doubt may now delete an item as late as the outage 
 ## Test
 
 `DropScenarioTest.aDropReachesAHomeThatHasForgottenItsTimeAndCutsNoOtherTwice`, `HomeDropTest.aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce`, and the rule `drop-renewed` of `sim/mutate`.
-The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom` is the expected failure of what is left.
+The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `HomeRestoreTest.aBackdatedCutEndsItButNoLaterOne`. `itDoesSoThoughAnotherLayerWasDroppedMeanwhile` is the expected failure of what is left.

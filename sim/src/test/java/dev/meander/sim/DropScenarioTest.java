@@ -311,6 +311,24 @@ class DropScenarioTest {
     @Test
     void aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom() {
         Stage stage = withHeldUpDrop();
+        reviveBothHomesAfterUnseenPatches(stage);
+        assertEmptied(stage);
+    }
+
+    @Test
+    void itDoesSoThoughAnotherLayerWasDroppedMeanwhile() {
+        Stage stage = withHeldUpDrop();
+        call(stage, client -> client.dropLayer("scooters")).join();
+        reviveBothHomesAfterUnseenPatches(stage);
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
+    private static void reviveBothHomesAfterUnseenPatches(Stage stage) {
         List<Machine> machines = stage.cluster.machines;
         stage.place(Key.FIRST, machines.subList(0, 3));
         machines.get(5).stop(true);
@@ -320,12 +338,6 @@ class DropScenarioTest {
         machines.get(5).start();
         loseSteps(stage, _ -> false);
         new Operator(stage.cluster).recover();
-        stage.world.runFor(15 * World.SECONDS);
-
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
     }
 
     /** Its own home goes back to the cut, long after the drop has ended and the layer has been filled again. */
@@ -344,6 +356,36 @@ class DropScenarioTest {
         machines.subList(0, 2).forEach(Machine::wipe);
         machines.get(2).restore(copy);
         machines.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);
+    }
+
+    /** Only the ground, on servers of its own, knows what was put after the drop's end. */
+    @Test
+    void aDropThatBothHomesGoBackToSparesWhatWasPutAfterItsEnd() {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        stage.cluster.startServers(3);
+        stage.world.runFor(5 * World.SECONDS);
+        stage.place(Key.FIRST, machines.subList(6, 9));
+        stage.world.runFor(2 * World.SECONDS);
+        DiskImage own = machines.get(2).drive.image.copy();
+        DiskImage distant = machines.get(5).drive.image.copy();
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        assertEmptied(stage);
+        stage.populate(BIKES);
+        stage.world.runFor(2 * World.SECONDS);
+
+        List<Machine> lost = machines.subList(0, 8);
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        machines.get(2).restore(own);
+        machines.get(5).restore(distant);
+        lost.forEach(Machine::start);
+        loseSteps(stage, _ -> false);
         new Operator(stage.cluster).recover();
         stage.world.runFor(15 * World.SECONDS);
 

@@ -214,7 +214,7 @@ final class DropRun {
         return DropStep.newBuilder()
                 .setKind(kind)
                 .setDrop(drop)
-                .setTracked(kind == DropStep.Kind.CLEAR && home.tracksCuts())
+                .setTracked(kind != DropStep.Kind.CUT && home.tracksCuts())
                 .setEndsRestore(RestoreFence.isEndedByDrop(drop.getLayer(), services));
     }
 

@@ -32,7 +32,7 @@
  * </ul>
  *
  * <p>A recovery may revive the first home with a cut that it had long cleared, or without one. It then vouches for nothing,
- * and two other rules finish the drop.
+ * and other rules finish the drop.
  *
  * <ul>
  *   <li>Each home keeps the highest stamp of the drops whose cuts it has forgotten, or may have lost when it was revived
@@ -41,6 +41,8 @@
  *       it was revived from, if the drop was new to that. An earlier cut of the drop has taken all of that,
  *       so this does no harm twice. It spares what has been written since, so the drop is not reported
  *       as a success. The recovery makes these cuts before the revived homes take writes again.
+ *   <li>The recovery also deletes the layer's items that such a home knows nothing of, where the ground has not erased the
+ *       drop or any later one. Those were written before its end.
  * </ul>
  */
 package dev.meander.server.drop;

@@ -16,6 +16,7 @@ import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Note;
@@ -67,6 +68,11 @@ public final class GroundState implements RangeState {
     private long floor;
     private final long floorWhenLost;
 
+    /** See {@code RangeMeta.erased_drop}. */
+    private long erasedDrop;
+
+    private final long erasedDropWhenLost;
+
     /** In the entry that is being applied. */
     private int forwardBytes;
 
@@ -86,6 +92,8 @@ public final class GroundState implements RangeState {
         this.forgotten = meta.getForgotten();
         this.floor = meta.getFloor();
         this.floorWhenLost = meta.getFloorWhenLost();
+        this.erasedDrop = meta.getErasedDrop();
+        this.erasedDropWhenLost = meta.getErasedDropWhenLost();
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
         this.pages = new Pages(span);
@@ -324,7 +332,9 @@ public final class GroundState implements RangeState {
             return null;
         }
         if (command.hasDrop()) {
-            return erase(new LayerErasure(command.getDrop()), changes);
+            DropStep step = command.getDrop();
+            erasedDrop = Math.max(erasedDrop, step.getTracked() ? step.getDrop().getStamp() : 0);
+            return erase(new LayerErasure(step), changes);
         }
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
@@ -515,6 +525,8 @@ public final class GroundState implements RangeState {
                 .setForgotten(forgotten)
                 .setFloor(floor)
                 .setFloorWhenLost(floorWhenLost)
+                .setErasedDrop(erasedDrop)
+                .setErasedDropWhenLost(erasedDropWhenLost)
                 .setNotesAtStart(notesAtStart)
                 .build();
     }

@@ -314,6 +314,9 @@ public final class HomeState implements RangeState {
                         .setVersion(version)
                         .setBackdated(true)
                         .build());
+                if (step.getEndsRestore()) {
+                    fence.endUpTo(version);
+                }
             }
         } else if (step.getKind() == DropStep.Kind.CUT
                 && (wouldCut(drop, step.getSince()) || (step.getTracked() && cuts.isNew(drop)))) {

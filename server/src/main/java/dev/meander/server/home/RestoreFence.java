@@ -72,8 +72,13 @@ public final class RestoreFence {
 
     /** Also ends any that began before this version, and has yet to write here. */
     void end(long version) {
-        ended = Math.max(ended, Math.max(version, open));
-        open = 0;
+        endUpTo(Math.max(version, open));
+    }
+
+    /** For a cut that is backdated, after which another restore may have begun. */
+    void endUpTo(long version) {
+        ended = Math.max(ended, version);
+        open = open > ended ? open : 0;
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {

@@ -91,6 +91,7 @@ public interface RangeState {
                 .setMark(Math.max(left.getMark(), right.getMark()))
                 .setForgotten(Math.min(left.getForgotten(), right.getForgotten()))
                 .setFloor(Math.max(left.getFloor(), right.getFloor()))
+                .setErasedDrop(Math.max(left.getErasedDrop(), right.getErasedDrop()))
                 .build();
     }
 

@@ -252,6 +252,8 @@ public final class RecoveryService {
             switch (RangeKind.of(revive.getRanges(i))) {
                 case GROUND ->
                     meta.setFloorWhenLost(recordsLoss ? meta.getFloor() : 0)
+                            .setErasedDropWhenLost(meta.getErasedDrop())
+                            .setErasedDrop(recordsLoss ? Math.max(meta.getErasedDrop(), revive.getFloor()) : 0)
                             .setFloor(Math.max(meta.getFloor(), revive.getFloor()));
                 case CONTROL -> meta.addAllRoster(revive.getRosterList());
                 case HOME -> {

@@ -60,6 +60,26 @@ class HomeRestoreTest {
         assertThat(restored.pending()).isNull();
     }
 
+    /** As when the home is revived from before the restore's last drop. */
+    @Test
+    void aBackdatedCutEndsItButNoLaterOne() {
+        log(put("bikes", "1").setRestore(RESTORE));
+        backdate(RESTORE - 1);
+        assertThat(code(put("bikes", "2"))).isEqualTo(Code.UNAVAILABLE);
+
+        backdate(RESTORE + 1);
+        assertThat(log(put("bikes", "2")).result().hasFailure()).isFalse();
+        assertThat(code(put("bikes", "3").setRestore(RESTORE))).isEqualTo(Code.CONFLICT);
+    }
+
+    private void backdate(long dropStamp) {
+        DropStep.Builder cut = DropStep.newBuilder()
+                .setDrop(Drop.newBuilder().setLayer(LayerNames.RESTORE).setStamp(dropStamp))
+                .setBackdated(true)
+                .setEndsRestore(true);
+        home.apply(Command.newBuilder().setDrop(cut).build(), new Changes());
+    }
+
     private static HomeState loaded(RangeMeta meta) {
         HomeState state = new HomeState(Span.HOMES, meta);
         state.loader().install();

@@ -18,7 +18,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.wire.Change;
-import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.HomeMend;
@@ -27,7 +26,6 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,8 +60,7 @@ final class Reconciler {
 
     private long highestVersion;
 
-    /** The drops that are under way, and whether a home that was not revived vouches for each as the first. */
-    private final Map<Drop, Boolean> drops = new LinkedHashMap<>();
+    private final UnfinishedDrops drops = new UnfinishedDrops();
 
     /**
      * @param revived the keys whose ranges may have gone back in time
@@ -85,14 +82,7 @@ final class Reconciler {
 
     /** For revived homes, before they serve again: a patch would lift its item above the cut. */
     List<DropStep> backdatedCuts() {
-        return drops.entrySet().stream()
-                .filter(drop -> !drop.getValue())
-                .map(drop -> DropStep.newBuilder()
-                        .setDrop(drop.getKey())
-                        .setTracked(true)
-                        .setBackdated(true)
-                        .build())
-                .toList();
+        return drops.backdatedCuts();
     }
 
     /**
@@ -125,6 +115,7 @@ final class Reconciler {
     /** Every home must be held. The report is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(Report report) {
         return claims.claimAll()
+                .thenCompose(_ -> drops.ask(session))
                 .thenCompose(_ ->
                         eachPass(pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, report))));
     }
@@ -307,10 +298,9 @@ final class Reconciler {
                             pass.add(each);
                             highestVersion = Math.max(highestVersion, each.getVersion());
                         }
-                        page.getUnfinishedList()
-                                .forEach(cut -> drops.merge(cut.getDrop(), cut.getFirst(), Boolean::logicalOr));
                         // A revival raises the floor, which then tells nothing of the notes.
                         boolean raised = Span.GROUND.contains(rest.start()) && revived.contains(rest.start());
+                        drops.deletions(page, raised).forEach(pass::add);
                         marks.put(rest.start(), raised ? page.getFloorWhenLost() : page.getMark());
                         highestVersion = Math.max(highestVersion, page.getMark());
                         if (!page.getAfterName().isEmpty()) {
