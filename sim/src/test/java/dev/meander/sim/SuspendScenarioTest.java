@@ -20,6 +20,8 @@ import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.Message;
+import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -172,7 +175,8 @@ class SuspendScenarioTest {
         stage.world.runFor(8 * SECONDS);
         resume.run();
 
-        assertNothingAtParis(stage, reader);
+        assertThat(answersForASecond(stage, reader))
+                .allMatch(result -> result.hits().isEmpty());
     }
 
     /** Their logs hang before they lose power, so their causal clocks resume from long before the lease. */
@@ -185,7 +189,7 @@ class SuspendScenarioTest {
         Machine sleeper =
                 stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).getLast();
         SimClient reader = stage.cluster.addClient(options -> options);
-        Runnable mend = hangDisks(stage);
+        Runnable mend = hangDisks(stage, 20 * SECONDS);
         warmUp(stage, reader);
 
         Runnable resume = suspend(sleeper.computer, reader.computer);
@@ -196,7 +200,48 @@ class SuspendScenarioTest {
         stage.put(bike(0), SYDNEY);
         resume.run();
 
-        assertNothingAtParis(stage, reader);
+        assertThat(answersForASecond(stage, reader))
+                .allMatch(result -> result.hits().isEmpty());
+    }
+
+    /** The two others have logged the write, but not the time at which they gave up the sleeper. It then vouches for them. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aWitnessThatHasRestartedIsNoBetterForTheSleepersWord(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("lease.ms", "4000"));
+        stage.put(bike(0), PARIS);
+        stage.rest();
+        List<Machine> leaders =
+                List.of(stage.leader(Key.FIRST), stage.leader(bike(1).stored().homeKey()));
+        Machine sleeper = stage.cluster.machines.stream()
+                .filter(machine -> !leaders.contains(machine))
+                .findFirst()
+                .orElseThrow();
+        SimClient reader = stage.cluster.addClient(options -> options);
+        warmUp(stage, reader);
+
+        Runnable resume = suspend(sleeper.computer, reader.computer);
+        long node = sleeper.host().self().getId();
+        // Batches that waited in its links would tell it the time.
+        stage.cluster.network.setCensor(message -> message.getPeer().getTo() == node
+                ? message.toBuilder()
+                        .clearCausalNanos()
+                        .setPeer(PeerBatch.getDefaultInstance())
+                        .build()
+                : message);
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.write(List.of(Edit.put(bike(1), PARIS)), outcomes::addAll);
+        stage.world.runFor(200 * MILLIS);
+        Runnable mend = hangDisks(stage, 5 * SECONDS);
+        assertThat(outcomes).singleElement().matches(Outcome::saved);
+        mend.run();
+        restartAllBut(stage, sleeper, true);
+        keepRangesFrom(stage, sleeper);
+        resume.run();
+        stage.world.runFor(300 * MILLIS);
+
+        assertThat(answersForASecond(stage, reader))
+                .allMatch(result -> result.error() != null || result.hits().size() == 2);
     }
 
     /** That peer may have forgotten when it backed a lease, and a witness that has slept would take its time from it. */
@@ -224,25 +269,40 @@ class SuspendScenarioTest {
         assertThat(tokens).isNotEmpty().doesNotContainAnyElementsOf(before);
     }
 
-    /** No disk syncs for 20 s, nor until what it returns is run. */
-    private static Runnable hangDisks(Stage stage) {
+    /** No disk syncs for so long, nor until what it returns is run. */
+    private static Runnable hangDisks(Stage stage, long nanos) {
         long usual = stage.cluster.machines.getFirst().drive.syncNanos;
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 600 * SECONDS);
-        stage.world.runFor(20 * SECONDS);
+        stage.world.runFor(nanos);
         return () -> stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = usual);
     }
 
-    /** For a second, since stale answers wait for the reader's links to restarted servers. */
-    private static void assertNothingAtParis(Stage stage, SimClient reader) {
+    /** Stale answers wait for the reader's links to restarted servers. */
+    private static List<Result> answersForASecond(Stage stage, SimClient reader) {
         List<Result> answers = new ArrayList<>();
         for (int i = 0; i < 200; i++) {
             reader.read(AT_PARIS, Pace.EAGER, answers::add);
             stage.world.runFor(5 * MILLIS);
         }
         stage.cluster.await("the answers", 20, () -> answers.size() == 200);
-        assertThat(answers)
-                .as("answers with an item that has left")
-                .allMatch(result -> result.hits().isEmpty());
+        return answers;
+    }
+
+    /** It gets no entries and no leases, but votes, and vouches for its peers' disks. */
+    private static void keepRangesFrom(Stage stage, Machine sleeper) {
+        long node = sleeper.host().self().getId();
+        stage.cluster.network.setCensor(message -> {
+            Message.Builder censored = message.toBuilder();
+            if (message.getPeer().getTo() == node) {
+                censored.getPeerBuilder()
+                        .clearGrants()
+                        .clearRaft()
+                        .addAllRaft(message.getPeer().getRaftList().stream()
+                                .filter(raft -> raft.getType() != RaftMessage.Type.APPEND)
+                                .toList());
+            }
+            return censored.build();
+        });
     }
 
     private static void restartAllBut(Stage stage, Machine sleeper, boolean powerLoss) {
@@ -253,19 +313,52 @@ class SuspendScenarioTest {
         rest.forEach(Machine::start);
     }
 
-    /** Only the restarted servers' causal clocks can show how long the stream has slept. */
+    /** Of three servers, the two that restart wait for the sleeper, whose clock is as it was when the stream began. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aStreamThatSleptThroughARestartOfTheOtherServersStillFindsWhatMoved(long seed) {
+    @ValueSource(longs = {1, 2, 3})
+    void aStreamThatSleptThroughARestartOfTheOtherServersKnowsThatItsNotesAreGone(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        Result result = sleepInStreamWithItsServer(stage, () -> {}, (sleeper, moveItems) -> {
+            moveItems.run();
+            stage.world.runFor(45 * SECONDS);
+            restartAllBut(stage, sleeper, false);
+        });
+
+        assertThat(result.error()).hasMessageContaining("for longer than");
+    }
+
+    /** Of four servers, the three that restart go on by themselves, and cannot know how far their clocks had got. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void aStreamThatSleptWhileTheOtherServersWentOnAfterARestartIsWholeOrFails(long seed, boolean logsHang) {
         Stage stage = new Stage(seed, 4, Map.of());
+        Runnable[] mend = {() -> {}};
+        Result result = sleepInStreamWithItsServer(
+                stage, () -> mend[0] = logsHang ? hangDisks(stage, 20 * SECONDS) : mend[0], (sleeper, moveItems) -> {
+                    mend[0].run();
+                    restartAllBut(stage, sleeper, true);
+                    stage.world.runFor(8 * SECONDS);
+                    moveItems.run();
+                    stage.world.runFor(2 * SECONDS);
+                });
+
+        assertThat(result)
+                .matches(stream -> stream.error() != null || stream.hits().size() == 60, "whole, or failed");
+    }
+
+    /** {@code meanwhile} is given the sleeper, and what moves the items to ground that the stream has read. */
+    private static Result sleepInStreamWithItsServer(
+            Stage stage, Runnable before, BiConsumer<Machine, Runnable> meanwhile) {
         List<Point> places = sortedPlaces(stage);
         for (int i = 0; i < places.size(); i++) {
             stage.put(bike(i), places.get(i));
         }
         stage.world.runFor(60 * SECONDS);
+        before.run();
         Machine sleeper =
                 stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).getLast();
         SimClient reader = stage.cluster.addClient(options -> options.withPageBytes(50));
+        reader.onFailure(_ -> {});
         Runnable rejoin = stage.cluster.network.separate(List.of(reader.computer), others(stage, sleeper));
         Question town = Question.search(stage.town.whole());
         assertThat(reader.readNow(town).hits()).hasSize(60);
@@ -275,20 +368,17 @@ class SuspendScenarioTest {
 
         Runnable resume = suspend(reader.computer, sleeper.computer);
         Runnable reconnect = stage.cluster.network.separate(List.of(sleeper.computer), others(stage, sleeper));
-        for (int i = 1; i < places.size(); i++) {
-            stage.put(bike(i), places.getFirst());
-        }
-        stage.world.runFor(4 * SECONDS);
-        restartAllBut(stage, sleeper, false);
-        stage.world.runFor(8 * SECONDS);
+        meanwhile.accept(
+                sleeper, () -> IntStream.range(1, places.size()).forEach(i -> stage.put(bike(i), places.getFirst())));
         assertThat(results).isEmpty();
         rejoin.run();
+        if (stage.cluster.machines.size() == 3) {
+            reconnect.run();
+            keepRangesFrom(stage, sleeper);
+        }
         resume.run();
         stage.cluster.await("the stream's end", 30, () -> !results.isEmpty());
-        reconnect.run();
-
-        assertThat(results.getFirst().hits()).hasSize(60);
-        stage.finish();
+        return results.getFirst();
     }
 
     @Test
@@ -323,8 +413,9 @@ class SuspendScenarioTest {
         assertThat(reader.readNow(Question.search(new Area.Circle(SYDNEY, 1))).hits())
                 .hasSize(1);
         Set<Computer> contacted = new HashSet<>();
-        stage.cluster.network.tap((from, to, _) -> {
-            if (from == reader.computer) {
+        stage.cluster.network.tap((from, to, message) -> {
+            // The map is refreshed by a timer, not by a search.
+            if (from == reader.computer && !message.hasMap()) {
                 contacted.add(to);
             }
         });

@@ -40,6 +40,9 @@ public final class Persistence implements ReplicaHost.Store {
     /** An idle server saves its clock this often. */
     private static final long CLOCK_STEP_MICROS = 1_000_000;
 
+    /** The causal clock is taken to have run for up to a day since it was last saved, as it can while disks hang. */
+    private static final long MAX_UNSAVED_NANOS = 86_400_000_000_000L;
+
     private record Waiter(long number, Runnable task) {}
 
     private final Services services;
@@ -99,6 +102,8 @@ public final class Persistence implements ReplicaHost.Store {
         services.wallClock().saved.restore(saved.getTime());
         services.clock().observe(saved.getClock());
         services.calls().causalClock().observe(saved.getCausalNanos());
+        rollback.onConfirmedWithoutContinuity(
+                () -> services.calls().causalClock().observe(saved.getCausalNanos() + MAX_UNSAVED_NANOS));
         changes.setNumber(1);
     }
 

@@ -128,6 +128,7 @@ public final class RollbackDetector {
 
     private int ticksToBeat;
     private int ticksToTell;
+    private Runnable withoutContinuity = () -> {};
 
     /** {@code boot} is random for each start. {@code saved} has no cluster if the disk is new. */
     public RollbackDetector(Owner owner, Settings settings, NodeRecord saved, long boot, long nowNanos) {
@@ -153,6 +154,14 @@ public final class RollbackDetector {
 
     public long boot() {
         return boot;
+    }
+
+    /**
+     * Runs just before the disk is confirmed, if a voter is silent and no peer has run throughout. Nobody can then say for
+     * how long this server went on after its last sync.
+     */
+    public void onConfirmedWithoutContinuity(Runnable action) {
+        withoutContinuity = action;
     }
 
     /** Until it is, the server must not log, vote, answer or delete anything. */
@@ -467,6 +476,9 @@ public final class RollbackDetector {
             // In case what came from them was only late.
             oldPeers.forEach(node -> owner.batchTo(node, false).setHello(true));
         } else if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
+            if (!firstHand && !unheard.isEmpty()) {
+                withoutContinuity.run();
+            }
             verdict = Verdict.CONFIRMED;
             wasConfirmed = true;
             for (long node : unheard) {
