@@ -41,6 +41,9 @@ final class FakeCluster implements Network {
     /** The time that the client's clock has missed in pauses of its machine. */
     long missedNanos;
 
+    /** The servers' causal clock, or 0 if they keep none. */
+    long causalNanos;
+
     /** Runs before any server takes a request. */
     Runnable beforeRequest = () -> {};
 

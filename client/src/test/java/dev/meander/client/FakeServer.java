@@ -81,12 +81,16 @@ final class FakeServer {
         Message.Builder reply = scripted != null && scripted.kind == request.getBodyCase()
                 ? scripts.remove().script.apply(request, () -> serve(request))
                 : serve(request);
+        if (reply != null && reply.hasQueryReply()) {
+            reply.getQueryReplyBuilder().setReadAtNanos(cluster.causalNanos);
+        }
         return reply == null
                 ? null
                 : reply.setCall(request.getCall())
                         .setCluster(1)
                         .setClock(cluster.clockMicros())
                         .setClockId(id + 1)
+                        .setCausalNanos(cluster.causalNanos)
                         .setNanos(cluster.loop.nanos() + cluster.missedNanos)
                         .build();
     }

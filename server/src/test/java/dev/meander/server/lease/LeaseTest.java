@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.protocol.Ids;
 import dev.meander.wire.Members;
 import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,54 @@ class LeaseTest {
         follower.receive(granting);
 
         assertThat(follower.mayAnswer()).isFalse();
+    }
+
+    /** Its own lease needs nobody's echo until a quorum's runs out, and it grants others by its own word. */
+    @Test
+    void aLeaderHasBackedLeasesUntilItStopsLeading() {
+        isolate(leader);
+        run(5);
+
+        leader.quiescence.cut();
+
+        assertThat(backingInVoteOf(leader)).isEqualTo(nowNanos);
+    }
+
+    /** Its reply confirms the lead, also while another range has ended the epoch that would record that. */
+    @Test
+    void aFollowerBacksALeaseByHearingAHeartbeat() {
+        follower.link(leader.node).epochs.local().ended = true;
+        nowNanos += TestReplica.CADENCE.tickNanos();
+
+        leader.raft().confirm();
+        leader.advance();
+        follower.receive(leader.takeBatchFor(follower.node));
+        follower.quiescence.cut();
+
+        assertThat(backingInVoteOf(follower)).isEqualTo(nowNanos);
+    }
+
+    @Test
+    void aFollowerBacksItsOwnLease() {
+        follower.link(leader.node).epochs.local().ended = true;
+        nowNanos += TestReplica.CADENCE.tickNanos();
+        long askedNanos = nowNanos;
+        follower.holder.renewAfter(askedNanos - 1, () -> {});
+        follower.advance();
+
+        leader.receive(follower.takeBatchFor(leader.node));
+        follower.receive(leader.takeBatchFor(follower.node));
+        follower.quiescence.cut();
+
+        assertThat(follower.holder.endNanos()).isEqualTo(askedNanos + follower.leaseNanos());
+        assertThat(backingInVoteOf(follower)).isEqualTo(askedNanos);
+    }
+
+    /** The moment from which a leader that it elects waits out a lease. */
+    private long backingInVoteOf(TestReplica voter) {
+        RaftMessage.Builder vote = RaftMessage.newBuilder().setType(RaftMessage.Type.VOTE_REPLY);
+        voter.quiescence.stamp(vote);
+        return nowNanos - vote.getUnbackedNanos();
     }
 
     @ParameterizedTest

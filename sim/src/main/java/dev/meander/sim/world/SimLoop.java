@@ -32,6 +32,7 @@ public final class SimLoop implements Loop {
     private boolean running;
     private long stumbleNanos;
     private int dawdles;
+    private Runnable beforeReading = () -> {};
 
     public SimLoop(Computer computer) {
         this.computer = computer;
@@ -55,6 +56,7 @@ public final class SimLoop implements Loop {
 
     @Override
     public long nanos() {
+        beforeReading.run();
         long reading = clockOrigin + computer.elapsedNanos();
         if (stumbleNanos > 0 && running && random.nextInt(8) == 0) {
             long duration = stumbleNanos;
@@ -67,7 +69,13 @@ public final class SimLoop implements Loop {
         return reading;
     }
 
-    private void standStill(long duration) {
+    /** Runs before each reading of the clock, so that a test can act in the middle of a task, as another thread might. */
+    public void beforeEachReading(Runnable action) {
+        beforeReading = action;
+    }
+
+    /** From inside one of its tasks. */
+    public void standStill(long duration) {
         pause();
         world.runInsideTask(duration);
         resume();
