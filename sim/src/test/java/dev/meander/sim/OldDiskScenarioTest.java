@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -311,6 +312,12 @@ class OldDiskScenarioTest {
         n1.start();
         stage.world.runFor(20 * SECONDS);
         assertThat(search().error()).hasMessageContaining("waits for n2");
+
+        // The disk was not restored, so an operator may well try it.
+        Throwable refusal = catchThrowable(() -> Vouches.give(stage.cluster, n1));
+        stage.world.runFor(10 * SECONDS);
+        assertThat(search().error()).hasMessageContaining("meander recover");
+        assertThat(refusal).hasMessageContaining("meander recover");
         n2.start();
         awaitItems(2);
     }

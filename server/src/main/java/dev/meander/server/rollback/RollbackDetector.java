@@ -98,7 +98,7 @@ public final class RollbackDetector {
     private boolean amongOldCopies;
 
     /** It waits only because those voters may have gone on with it behind its witnesses' backs. */
-    private boolean vouchable;
+    private boolean lacksPartings;
 
     /** The operator has said that they have not. */
     private boolean trusted;
@@ -202,13 +202,13 @@ public final class RollbackDetector {
 
     /**
      * Takes the operator's word that this disk has not gone on with the voters that it waits for. That stands in for no
-     * witness. Returns whether the disk is confirmed.
+     * witness, and nobody can know that a doubtful end of the log held nothing. Returns whether the disk is confirmed.
      */
     public boolean vouch(long nowNanos) {
-        trusted = true;
+        trusted = !owner.isInDoubt();
         judge(nowNanos);
-        trusted = confirmed();
-        return trusted;
+        trusted = false;
+        return confirmed();
     }
 
     /** Whether each of the group's other voters has answered since this server started. */
@@ -243,7 +243,7 @@ public final class RollbackDetector {
         return (verdict == Verdict.WAITING && !patient
                         ? state.addAllAwaited(unheard)
                                 .setAmongOldCopies(amongOldCopies)
-                                .setVouchable(vouchable)
+                                .setVouchable(lacksPartings && !owner.isInDoubt())
                         : state)
                 .build();
     }
@@ -417,7 +417,7 @@ public final class RollbackDetector {
             ticksToTell = BEAT_TICKS;
             hearsay.untold().forEach(node -> owner.batchTo(node, true).setHello(true));
             changed |= hasPartings() && sightings.keepPartings();
-            if (verdict == Verdict.WAITING && vouchable) {
+            if (verdict == Verdict.WAITING && lacksPartings) {
                 // A voter that they still hear may have told them since that it has parted from this server.
                 testimonies.keySet().forEach(node -> owner.batchTo(node, false).setHello(true));
             }
@@ -470,7 +470,7 @@ public final class RollbackDetector {
                 && (hadPartedFrom(unheard) || 2 * stoppedWithIt > peers.all().size());
         Set<Long> oldPeers = Sets.intersection(peers.all(), oldCopies);
         amongOldCopies = !firstHand && oldPeers.size() > 1;
-        vouchable = witnessed && !vouched && !amongOldCopies;
+        lacksPartings = witnessed && !vouched && !amongOldCopies;
         if (amongOldCopies) {
             unheard.addAll(oldPeers);
             // In case what came from them was only late.
