@@ -95,7 +95,8 @@ receive is replaced after two time-outs and then waited out, in about 4.5 s. The
 | `standing-grant`: the leader counts no renewals | 64 of 200 seeds |
 | `expired-grant` and `steady-grant` (2), `standing-term` and `grant-term` (3), `birth-backing` (5), and `pair-quorum`: a grant stands between two of five voters | `LeaseScenarioTest`, each in at least four of its six seeds |
 
-Four lines can be taken out, one at a time, and neither those scenarios nor 300 seeds notice. They stay, since the proof uses them.
+Four lines can be taken out, one at a time, and neither those scenarios nor 300 seeds notice. They stay, since the proof uses them. `LeaseTest` and
+`LeaseRulesScenarioTest` now watch what each line sends, and catch `standing-members`, `leader-backing`, `heartbeat-backing` and `holder-backing`.
 
 | Line | What hides its absence, by reading |
 |---|---|

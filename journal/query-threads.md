@@ -29,7 +29,7 @@ The shards were measured only by their cheap stand-in: several one-thread server
   `QueryThreadsStressTest` fails within 10 s without either lock. In a profile at 160,000 searches a second, both locks together are about 1% of the query threads.
 - **Leases are checked again at the end** of a search that holds several ranges. It takes locks one by one, and a lease may be given up between two of them.
   The same reasoning showed a hole that has nothing to do with threads: a request that was sent before a machine paused can be run after it.
-  That led to `good_for_nanos`. No test removes the second check; it needs a thread to stall for several round trips between two locks.
+  That led to `good_for_nanos`. `LeaseRulesScenarioTest` stalls a search just before the second check, and so catches `second-check` in `sim/mutate`.
 - **The loop collects** each thread's tallies at its tick. Sending them would wake an idle server ten times a second for each thread.
 - **One queue, a lane for each range.** Taking turns isolates a crowd without detecting it, and refusing a read at its turn, by how long it waited,
   needs no estimate of what reads cost. That replaced the crowd's lane, the backlog estimate and the refusal of writes for the sake of reads.

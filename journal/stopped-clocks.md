@@ -63,6 +63,9 @@ Only a round trip for every query would close that. Two machines cloned from one
 A server that has never heard another machine could also be wrong about that, if its range moved off the machine while it was cut off,
 and the machine was then paused within that lease.
 
+Witnesses do not depend on the boot id, so they close the case of clones too (`anAnswerIsCurrentAtAServerThatHasHeardNoOtherMachine`). Clones still count as one machine
+when cores are shared out, and a client on a clone of a server's machine pays as one beside it does.
+
 ## Checks
 
 On real processes, a preloaded `clock_gettime` hid a SIGSTOP from one of three servers while an item moved. The other two were frozen

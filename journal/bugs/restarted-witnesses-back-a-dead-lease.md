@@ -18,6 +18,8 @@ The causal clock started anew with each process. A server testified once its dis
 
 - The clock is in every batch of the log and every checkpoint, and a restart resumes from there. An empty disk is a new server, and no voter.
 - That is only a lower bound. So a server has a token, which changes when it starts and when it meets a peer's new start (`WitnessTokens`). A reply names the tokens that its server knew before it asked for the lease, and the client counts only a witness that still has one of them.
+- With those two a stream still lacked items, if the others' disks had hung for 20 s before they lost power. So a server that is confirmed with a voter silent, and no peer that ran throughout,
+  sets its clock a day past the saved one. That assumes that its disk has not hung or been full for longer.
 
 | Not chosen | Why |
 |---|---|
@@ -29,9 +31,9 @@ The causal clock started anew with each process. A server testified once its dis
 ## Cost
 
 About 20 bytes in a reply, 10 in a ping's answer, 8 in a batch of the log and 3 in one between servers. When a server starts, its peers send each other one batch more, and reads that meet an older token are asked again under a new lease.
-If a range has no leader just then, they wait for one.
+If a range has no leader just then, they wait for one. The leap ends the searches of several replies that are running as it spreads.
 
 ## Test
 
-`SuspendScenarioTest`, which catches `witness-token`, `token-renewal` and `causal-saved` in `sim/mutate`. The first form of its first case read for only 0.4 s, and saw nothing: the stale answers wait for the client's links to the restarted servers.
+`SuspendScenarioTest`, which catches `witness-token`, `token-renewal`, `causal-saved` and `causal-leap` in `sim/mutate`. The first form of its first case read for only 0.4 s, and saw nothing: the stale answers wait for the client's links to the restarted servers.
 On real processes, no search was stale after 3 pauses.

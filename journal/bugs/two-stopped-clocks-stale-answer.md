@@ -52,4 +52,4 @@ lagging reader could name a former voter.
 the witnesses would hide the loss of the older rules. The simulator pauses clients together with servers, and `LeaseCheck` no longer excuses a machine that has slept if its lease could find witnesses.
 On real processes, no search was stale after 12 pauses, half of them with one boot id for all.
 
-No test of its own notices the loss of the rules on starting servers, on joint configurations, on the chase of a forgotten note, or on one instant under a lease that is newer than the request.
+`LeaseRulesScenarioTest` and `MovingItemsTest` watch the rules that others hide: on starting servers, joint configurations, exports, the chase of a forgotten note, and one instant.
