@@ -69,4 +69,5 @@ few are left to expire. The original run kept no log of pauses, but one such pau
 a 4 GB heap, and 4.8 s late with 3 s and 2 GB.
 
 No part of the expiry stood out in a profile. A timer on another thread would take its share of the same pauses, and cannot know whether a write is in
-doubt. So [the manual](../docs/client.md#when-the-client-is-overloaded) states the bound, and the code is unchanged.
+doubt. So [the manual](../docs/client.md#when-the-client-is-overloaded) states the bound. Such a flood is
+[now refused early](bugs/floods-end-past-their-timeout.md).

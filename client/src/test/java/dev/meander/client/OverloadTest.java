@@ -102,6 +102,42 @@ class OverloadTest {
     }
 
     @Test
+    void aFloodOfWritesToFrozenServersEndsWithinASecondOfItsTimeout() {
+        AsyncClient client = forOtherThreads(options -> options.withTimeout(Duration.ofSeconds(3)));
+        IntStream.rangeClosed(1, 3).forEach(server -> cluster.server(server).frozen = true);
+
+        // Ending a call takes the thread 0.02 ms.
+        List<Ending> endings = offer(
+                150_000,
+                1,
+                i -> client.delete("bikes", "b" + i).whenComplete((outcome, error) -> cluster.loop.spend(MS / 50)));
+
+        assertThat(endings.stream().mapToLong(Ending::tookNanos).max().orElseThrow())
+                .isLessThan(4 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFloodOfWritesWaitsForOneFrozenServerAndABatchForAll(boolean batch) {
+        AsyncClient client = cluster.client();
+        cluster.loop.await(client.ready());
+        List<Integer> frozen = batch ? List.of(1, 2, 3) : List.of(1);
+        frozen.forEach(server -> cluster.server(server).frozen = true);
+        cluster.loop.schedule(1500 * MS, () -> frozen.forEach(server -> cluster.server(server).frozen = false));
+        List<Write> writes = IntStream.range(0, 100_000)
+                .mapToObj(i -> Write.delete("a", "id" + i))
+                .toList();
+
+        List<Outcome> outcomes = batch
+                ? cluster.loop.await(client.batch(writes))
+                : writes.stream().map(client::write).toList().stream()
+                        .map(cluster.loop::await)
+                        .toList();
+
+        assertThat(outcomes.stream().filter(Outcome::saved).count()).isEqualTo(writes.size());
+    }
+
+    @Test
     void aBurstWithinTheBoundsIsServedWholeHoweverLongItWaits() {
         AsyncClient client = forOtherThreads(options -> options.withMaxReads(5000));
 

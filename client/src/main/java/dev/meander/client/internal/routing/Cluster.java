@@ -12,8 +12,10 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.RangeHint;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as one client sees it: everything that its calls share. */
@@ -75,12 +77,10 @@ public final class Cluster {
                     ? failure
                     : Wire.failure(Failure.Code.UNAVAILABLE, "cannot reach the cluster: " + failure.getMessage());
         }
-        int present = 0;
         StringJoiner replicas = new StringJoiner(", ");
         for (long replica : route.range().getMembers().getVotersList()) {
             Peer peer = peers.ofReplica(replica);
             if (peer != null) {
-                present += peer.isReplaced() || peers.seemsAway(peer) ? 0 : 1;
                 replicas.add(
                         peer.isReplaced()
                                 ? "the old disk of " + peer.name()
@@ -89,13 +89,31 @@ public final class Cluster {
         }
         String kind = RangeKind.of(route.range()).name().toLowerCase(Locale.ROOT);
         // The client knows only who answers it. The servers may reach each other when it cannot, or the reverse.
-        String known = 2 * present > route.range().getMembers().getVotersCount()
+        String known = reachesMajority(route)
                 ? "most of its replicas answer, but none has served this call"
                 : "it needs a majority of its replicas, and this client reaches too few";
         return Wire.failure(
                 Failure.Code.UNAVAILABLE,
                 kind + " range " + route.range().getId() + " is unavailable; " + known + " (" + replicas + ")"
                         + (last.isEmpty() ? "" : ": " + last));
+    }
+
+    /** Pings the voters that have not been heard lately, so that {@link #reachesMajority} soon knows. */
+    public void watchVoters(Route route) {
+        voters(route).forEach(peers::watch);
+    }
+
+    private Stream<Peer> voters(Route route) {
+        return route.range().getMembers().getVotersList().stream()
+                .map(peers::ofReplica)
+                .filter(Objects::nonNull);
+    }
+
+    public boolean reachesMajority(Route route) {
+        long present = voters(route)
+                .filter(peer -> !peer.isReplaced() && !peers.seemsAway(peer))
+                .count();
+        return 2 * present > route.range().getMembers().getVotersCount();
     }
 
     /** Notes that no replica of the route could be used just now. True when waiting longer is pointless. */

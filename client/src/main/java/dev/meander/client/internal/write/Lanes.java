@@ -20,6 +20,9 @@ final class Lanes {
 
     private static final int MAX_IDLE_LANES = 16_384;
 
+    /** So many writes can time out together and still end on time. */
+    private static final int FLOOD_WRITES = 32_768;
+
     /** Takes back the writes that leave a lane unsent. */
     interface Owner {
         /** To be looked at again now. */
@@ -83,6 +86,19 @@ final class Lanes {
 
     void returnLate(long now) {
         waiting.forEach(lane -> lane.queue.takeLate(now, owner::reconsider));
+        if (waiting.stream().mapToLong(lane -> lane.queue.size()).sum() > FLOOD_WRITES) {
+            waiting.forEach(this::shed);
+        }
+    }
+
+    /** In a flood, single writes do not wait for a home whose majority is out of reach. */
+    private void shed(Lane lane) {
+        cluster.watchVoters(lane.route);
+        if (lane.leaderless && !cluster.reachesMajority(lane.route)) {
+            Failure failure = cluster.unavailable(lane.route, "");
+            lane.queue.take(
+                    pending -> !pending.inDoubt && !pending.caller.isBulk(), pending -> owner.refuse(pending, failure));
+        }
     }
 
     void returnAll() {

@@ -2,6 +2,7 @@ package dev.meander.client.internal.write;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Writes in the order of their coming, from which those past their deadline can be taken. */
 final class WriteQueue {
@@ -11,6 +12,10 @@ final class WriteQueue {
 
     boolean isEmpty() {
         return writes.isEmpty();
+    }
+
+    int size() {
+        return writes.size();
     }
 
     void add(PendingWrite pending) {
@@ -28,13 +33,16 @@ final class WriteQueue {
 
     /** A write that is tried again queues behind newer ones, so the late ones can be anywhere. */
     void takeLate(long nowNanos, Consumer<PendingWrite> to) {
-        if (dueNanos > nowNanos) {
-            return;
+        if (dueNanos <= nowNanos) {
+            take(pending -> pending.deadlineNanos <= nowNanos, to);
         }
+    }
+
+    void take(Predicate<PendingWrite> which, Consumer<PendingWrite> to) {
         dueNanos = Long.MAX_VALUE;
         for (int left = writes.size(); left > 0; left--) {
             PendingWrite pending = writes.remove();
-            if (pending.deadlineNanos <= nowNanos) {
+            if (which.test(pending)) {
                 to.accept(pending);
             } else {
                 add(pending);
