@@ -4,16 +4,20 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Answer;
 import dev.meander.client.Outcome;
+import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +74,44 @@ class ImportScenarioTest {
 
         assertThat(failedMoves(stage)).isZero();
         assertThat(atOnce).as("writes that failed").isZero();
+    }
+
+    /** Loading other ranges takes so much of the processors, for a while, that searches of one that is loaded fall behind. */
+    @Test
+    void searchesThatFallBehindWhileRangesAreLoadedAreAnswered() {
+        assertThat(failedSearches(15_000)).isZero();
+    }
+
+    @Test
+    void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
+        long failed = failedSearches(100_000);
+        KnownIssue.shows("failed searches", () -> assertThat(failed).as("failed searches").isZero());
+    }
+
+    private static long failedSearches(long byteNanos) {
+        Stage stage = laidOut(1);
+        for (int batch = 0; batch < BATCHES; batch++) {
+            insert(stage, batch);
+        }
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 3500 * MILLIS);
+        Point place = stage.town.place();
+        Search search = Search.circle(place.lat(), place.lon(), 1);
+        List<CompletableFuture<Answer>> searches = new ArrayList<>();
+        var _ = stage.client.client.search(search);
+        stage.world.runFor(9 * SECONDS);
+        long loaded = count(stage, "ranges_loaded");
+
+        stage.cluster.machines.forEach(machine -> machine.computer.processor.setPrices(0, byteNanos));
+        for (int i = 0; i < 4000; i++) {
+            searches.add(stage.client.client.search(search));
+            stage.world.runFor(MILLIS / 2);
+        }
+        stage.cluster.machines.forEach(machine -> machine.computer.processor.setPrices(0, 0));
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(count(stage, "ranges_loaded")).isGreaterThan(loaded);
+        assertThat(searches).allMatch(CompletableFuture::isDone);
+        return searches.stream().filter(CompletableFuture::isCompletedExceptionally).count();
     }
 
     private static long failedMoves(Stage stage) {

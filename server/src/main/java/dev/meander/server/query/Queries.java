@@ -112,6 +112,9 @@ public final class Queries {
         logs.forEach(ReadLog::collect);
         // A load may also be given up.
         endLoads();
+        if (replicas.strain.isWarming()) {
+            warming();
+        }
         noteOutages();
         double share = replicas.strain.crowdShare();
         shares = share >= 1
@@ -158,7 +161,7 @@ public final class Queries {
         Countdown all = new Countdown(then);
         for (Map.Entry<Replica, List<Span>> range : byRange.entrySet()) {
             if (replicas.loadsWholeForSearch(range.getKey())) {
-                queues.forEach(queue -> queue.warming(services.loop().nanos()));
+                warming();
                 awaitingLoad
                         .computeIfAbsent(range.getKey(), _ -> new ArrayList<>())
                         .add(all.add());
@@ -172,6 +175,10 @@ public final class Queries {
         }
         all.seal();
         return true;
+    }
+
+    private void warming() {
+        queues.forEach(queue -> queue.warming(services.loop().nanos()));
     }
 
     private void endLoads() {

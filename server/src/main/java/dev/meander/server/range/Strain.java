@@ -83,6 +83,11 @@ public final class Strain {
         return peers.isCatchingUp() || residency.isWarming();
     }
 
+    /** Whether it is loading the ranges that an import left on disk, or has only just done so. */
+    public boolean isWarming() {
+        return residency.isWarming();
+    }
+
     /**
      * The longest wait of a write that does not show its range to be stuck. While an import's ranges are loaded, a write
      * may wait for each replica in turn.
