@@ -19,8 +19,13 @@ A server whose last checkpoint took 2 s says that its disk is slow, so that serv
 
 ## Cost
 
-Under heavy writes, a checkpoint of over 2 s moves leaders to peers with quick disks. A load that fills the whole room in under 2 s can still be refused until the handover.
+Under heavy writes, a checkpoint of over 2 s moves leaders to peers with quick disks.
+
+## Still open
+
+A load that fills the whole room in under 2 s is refused until the handover: 132 of 600 simulated writes at 25 MB/s with heaps of 200 MB, and 40 at half that rate.
+Holding them would take memory that the server does not have. Handing over as soon as the room is full would pass ranges round among servers that are merely overloaded, and was not tried.
 
 ## Test
 
-`HungCheckpointScenarioTest`.
+`HungCheckpointScenarioTest`, in which `aLoadThatFillsTheRoomBeforeTheHandoverFailsNoWrite` is expected to fail.

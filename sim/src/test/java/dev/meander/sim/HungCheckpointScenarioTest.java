@@ -13,6 +13,7 @@ import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,16 @@ class HungCheckpointScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aLeaderHandsOverBeforeItsChangedRowsFillTheirRoom(long seed) {
+        assertThat(failedWrites(seed, 20 * MILLIS)).isZero();
+    }
+
+    @Test
+    void aLoadThatFillsTheRoomBeforeTheHandoverFailsNoWrite() {
+        long failed = failedWrites(1, 4 * MILLIS);
+        KnownIssue.shows("failed writes", () -> assertThat(failed).as("failed writes").isZero());
+    }
+
+    private static long failedWrites(long seed, long gapNanos) {
         Stage stage = new Stage(seed, 3, new Settings(Map.of(), new Heap(200 << 20)));
         stage.put(bike(0), PLACE);
         stage.leader(key(bike(0), PLACE)).drive.checkpointsHang = true;
@@ -35,11 +46,10 @@ class HungCheckpointScenarioTest {
         for (int i = 0; i < 600; i++) {
             stage.client.write(
                     List.of(new Edit(bike(i % 200), PLACE, 100_000, Change.Condition.NONE)), outcomes::addAll);
-            stage.world.runFor(20 * MILLIS);
+            stage.world.runFor(gapNanos);
         }
         stage.cluster.await("every outcome", 15, () -> outcomes.size() == 600);
-        assertThat(outcomes.stream().filter(outcome -> !outcome.saved()).count())
-                .isZero();
+        return outcomes.stream().filter(outcome -> !outcome.saved()).count();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -14,6 +15,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ class StormScenarioTest {
     private int offered;
     private int sent;
     private int steps;
+    private long inDoubt;
 
     @Test
     void theRangeKeepsItsLeaderWorksAtItsCapacityAndIsQuickOnceTheLoadEnds() {
@@ -81,6 +84,8 @@ class StormScenarioTest {
         long began = stage.world.now();
         stage.put(bike(0), HOT);
         assertThat(stage.world.now() - began).isLessThan(100 * MILLIS);
+        KnownIssue.shows(
+                "in doubt", () -> assertThat(inDoubt).as("in doubt").isZero());
     }
 
     private void load(SimClient loader) {
@@ -89,7 +94,12 @@ class StormScenarioTest {
                             () -> Write.put("fans", "f" + offered++, HOT.lat(), HOT.lon(), new byte[130]))
                     .limit(BATCH)
                     .toList();
-            var _ = loader.client.batch(batch).whenComplete((_, _) -> loader.loop.execute(() -> load(loader)));
+            var _ = loader.client.batch(batch).whenComplete((outcomes, _) -> {
+                inDoubt += outcomes.stream()
+                        .filter(outcome -> !outcome.saved() && outcome.error().code() == ErrorCode.OUTCOME_UNKNOWN)
+                        .count();
+                loader.loop.execute(() -> load(loader));
+            });
         }
     }
 }
