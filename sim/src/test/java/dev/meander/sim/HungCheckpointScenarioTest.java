@@ -28,16 +28,18 @@ class HungCheckpointScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aLeaderHandsOverBeforeItsChangedRowsFillTheirRoom(long seed) {
-        assertThat(failedWrites(seed, 20 * MILLIS)).isZero();
+        assertThat(refusals(seed, 20 * MILLIS)).isEmpty();
     }
 
     @Test
     void aLoadThatFillsTheRoomBeforeTheHandoverFailsNoWrite() {
-        long failed = failedWrites(1, 4 * MILLIS);
-        KnownIssue.shows("failed writes", () -> assertThat(failed).as("failed writes").isZero());
+        List<String> refusals = refusals(1, 4 * MILLIS);
+        assertThat(refusals).allMatch(message -> message.matches(".* \\([a-z_]+\\)"), "ends with its counter's name");
+        KnownIssue.shows(
+                "failed writes", () -> assertThat(refusals).as("failed writes").isEmpty());
     }
 
-    private static long failedWrites(long seed, long gapNanos) {
+    private static List<String> refusals(long seed, long gapNanos) {
         Stage stage = new Stage(seed, 3, new Settings(Map.of(), new Heap(200 << 20)));
         stage.put(bike(0), PLACE);
         stage.leader(key(bike(0), PLACE)).drive.checkpointsHang = true;
@@ -49,7 +51,10 @@ class HungCheckpointScenarioTest {
             stage.world.runFor(gapNanos);
         }
         stage.cluster.await("every outcome", 15, () -> outcomes.size() == 600);
-        return outcomes.stream().filter(outcome -> !outcome.saved()).count();
+        return outcomes.stream()
+                .filter(outcome -> !outcome.saved())
+                .map(outcome -> outcome.error().getMessage())
+                .toList();
     }
 
     @Test

@@ -85,7 +85,9 @@ class ImportScenarioTest {
     @Test
     void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
         long failed = failedSearches(100_000);
-        KnownIssue.shows("failed searches", () -> assertThat(failed).as("failed searches").isZero());
+        KnownIssue.shows(
+                "failed searches",
+                () -> assertThat(failed).as("failed searches").isZero());
     }
 
     private static long failedSearches(long byteNanos) {
@@ -111,7 +113,9 @@ class ImportScenarioTest {
 
         assertThat(count(stage, "ranges_loaded")).isGreaterThan(loaded);
         assertThat(searches).allMatch(CompletableFuture::isDone);
-        return searches.stream().filter(CompletableFuture::isCompletedExceptionally).count();
+        return searches.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .count();
     }
 
     private static long failedMoves(Stage stage) {

@@ -84,8 +84,7 @@ class StormScenarioTest {
         long began = stage.world.now();
         stage.put(bike(0), HOT);
         assertThat(stage.world.now() - began).isLessThan(100 * MILLIS);
-        KnownIssue.shows(
-                "in doubt", () -> assertThat(inDoubt).as("in doubt").isZero());
+        KnownIssue.shows("in doubt", () -> assertThat(inDoubt).as("in doubt").isZero());
     }
 
     private void load(SimClient loader) {
