@@ -1,0 +1,16 @@
+# Searches were refused in the seconds after a bulk import
+
+**Found by** a model mending [the writes that were refused then](writes-refused-after-an-import.md).
+
+**How it showed.** Three servers on four shared cores loaded 1.5 million items and got the peak mix at 600 a second straight afterwards. In one run of two, 48 calls failed, the first as a search that had "waited over 50 ms behind others".
+
+**Cause.** Loading the ranges takes the processors, so reads fall behind. That was excused only for 3 s after a search had itself waited for a load, and writes and the background start most loads.
+
+**Fix.** Reads are excused for as long as writes are: while the server loads what an import left, and just after. A read may then wait 3 s.
+
+**Still open.** The real runs are too few and too noisy to show the gain: with the fix, 11 calls failed in the warm-up of one run of two. With 2 million items and 1,500 a second, on a machine with a load of 80, 3,768 and 6,729 searches
+of 11,705 failed before, and 6,076 and 6,658 after; 2, 58, 0 and 354 writes failed too. There whole servers fell silent, and no wait helps. Loading one range at a time had made that worse.
+
+**Cost.** In the 11 s after those loads, a real overload of searches waits up to 3 s before it is refused.
+
+**Test.** `ImportScenarioTest.searchesThatFallBehindWhileRangesAreLoadedAreAnswered`, where 499 of 4,000 failed before. `searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors` is expected to fail.
