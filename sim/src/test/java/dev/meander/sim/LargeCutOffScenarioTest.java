@@ -105,7 +105,7 @@ class LargeCutOffScenarioTest {
         stage.lead(key, holders.getFirst());
 
         for (int poll = 1; poll <= 16; poll++) {
-            stage.world.after(poll * 250 * MILLIS, () -> {
+            stage.world.after(poll * 250L * MILLIS, () -> {
                 var _ = stage.client.client.control(Rollout.UPGRADE);
             });
         }
