@@ -125,6 +125,8 @@ public final class Nemesis {
             case BROKEN_LINK -> links.betweenServers(random);
             case CLIENT_LINK -> links.fromClients(random);
             case MAJORITY_KILLED -> outages.killMajority(rig::kill, server -> rig.start(List.of(server)), random);
+            case MAJORITY_STAGGERED ->
+                outages.loseMajority(this::killInTurn, server -> rig.start(List.of(server)), random);
             case MAJORITY_PAUSED -> outages.loseMajority(rig::freeze, server -> rig.thaw(List.of(server)), random);
             case MAJORITY_CUT -> cutMajority();
             case FREEZE_OTHERS -> outages.freezeOthers(random);
@@ -167,6 +169,14 @@ public final class Nemesis {
         Tasks.sleep(random, 2000, 7000);
         rig.heal(random.nextBoolean());
         return detail;
+    }
+
+    /** So far apart that either must serve again without {@code vouch}. */
+    private void killInTurn(List<String> two) {
+        List<String> order = random.nextBoolean() ? two : two.reversed();
+        rig.kill(List.of(order.getFirst()));
+        Tasks.sleep(random, 4000, 5000);
+        rig.kill(List.of(order.getLast()));
     }
 
     private String cutMajority() {
