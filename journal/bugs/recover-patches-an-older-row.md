@@ -19,14 +19,16 @@ The twin needs no bad block: a home repeats a patch that it has as pending, on g
 ## Fix
 
 From cluster version 2 a patch names its **base**, the version that it changes. The rebuild leaves out a patch that finds an older row, and the comparison does not leave such a patch to its home.
-The item keeps a state that it did have, and is listed as set back. A patch without a base is trusted only on ground that has not gone back, or outside bad blocks, or on a row that the log itself has put.
+The item keeps a state that it did have, and is listed as set back. A patch without a base, as at cluster version 1, is applied at the keys of a bad block, and its item is listed, since its state may be a mixture. A home repeats such a patch only on ground that has not gone back.
 
-The first idea was that last rule alone. It gives up every patch at the keys of a bad block, though most rows there are right.
+The first fix had two faults, which a model trying to break it found within ten minutes. A moving patch that was left out also voided the delete after it, which went to the new key; and nothing listed the item if its home
+was damaged too. At cluster version 1 it left out every patch at the keys of a bad block, though most rows there are right: 99 deletes and 100 moves were undone that 0.3.0 kept. Now a later put or delete also removes
+the row that stayed behind, and an item in doubt gets a note of the version that it lacks (`StepReplay`).
 The first build counted a condition's check as a write of the version that it checks. The test at cluster version 1 showed the twin by itself, as a home logs late that a change is done.
 
 ## Cost
 
-Ten bytes in the step of a patch, and three in a home's batch. At cluster version 1, a recovery may set back a patch that it could have kept, and lists it.
+Ten bytes in the step of a patch, and three in a home's batch. At cluster version 1, a recovery lists items that are right, and may set back a pending patch that it could have kept.
 
 ## Test
 

@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Item;
+import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -48,13 +49,46 @@ class PatchedLoanScenarioTest {
         Findings findings = new Operator(stage.cluster).recover();
 
         List<ItemName> setBack = findings.setBack().first();
-        assertThat(fields(0)).isEqualTo(Map.of("owner", "alice"));
-        assertThat(setBack).contains(bike(0).stored());
+        Map<String, Object> patched = Map.of("owner", "alice", "paid", true);
+        // A patch that names no base cannot tell the first item's row, which is too old, from the second's.
+        assertThat(fields(0)).isEqualTo(version == 1 ? patched : Map.of("owner", "alice"));
+        assertThat(fields(1)).isEqualTo(patched);
         assertThat(fields(2)).isEqualTo(Map.of("owner", "carol", "paid", true));
-        // Only a patch that names its base can tell that the old copy's row is still the right one.
-        assertThat(fields(1))
-                .isEqualTo(version == 1 ? Map.of("owner", "alice") : Map.of("owner", "alice", "paid", true));
-        assertThat(setBack).hasSize(version == 1 ? 2 : 1);
+        assertThat(setBack)
+                .containsExactlyInAnyOrderElementsOf(
+                        version == 1 ? List.of(bike(0).stored(), bike(1).stored()) : List.of(bike(0).stored()));
+    }
+
+    /** The last copy shows older rows, and has lost the homes too. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDeleteAfterAPatchOfAnOlderRowHoldsAndThePatchIsListed(int version) {
+        stage = Stage.atVersion(version, 1, 3, Map.of("checkpoint.ms", "5000"));
+        List<Machine> machines = stage.cluster.machines;
+        Machine last = machines.get(2);
+        List.of(0, 1).forEach(number -> put(number, "alice"));
+        stage.world.runFor(12 * SECONDS);
+        DiskImage older = last.drive.image.copy();
+        List.of(0, 1).forEach(number -> put(number, "bob"));
+        stage.world.runFor(12 * SECONDS);
+        List.of("b0", "b1")
+                .forEach(id ->
+                        await(stage.client.client.write(Write.patch("bikes", id).at(41.9, 12.5))));
+        await(stage.client.client.write(Write.delete("bikes", "b0")));
+        stage.world.runFor(100 * MILLIS);
+
+        machines.forEach(machine -> machine.stop(true));
+        last.drive.damage(new Span(Span.GROUND.start(), Span.HOMES.end()));
+        last.drive.image.rows(Span.GROUND).putAll(older.rows(Span.GROUND));
+        machines.subList(0, 2).forEach(Machine::wipe);
+        machines.forEach(Machine::start);
+        Findings findings = new Operator(stage.cluster).recover();
+
+        assertThat(await(stage.client.client.search(Search.circle(45, 7, 1_000_000)))
+                        .hits())
+                .extracting(hit -> hit.item().id() + " " + hit.item().lat())
+                .containsExactly(version == 1 ? "b1 41.9" : "b1 48.85");
+        assertThat(findings.setBack().first()).containsExactly(bike(1).stored());
     }
 
     private void put(int number, String owner) {

@@ -5,20 +5,26 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.client.Hit;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of three disks one is lost, one has a bad block, and the third is sound but may lack the last write. */
 class SoundCopyScenarioTest {
@@ -78,6 +84,51 @@ class SoundCopyScenarioTest {
         recover();
 
         assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactlyInAnyOrder("b1", "b9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anItemThatMovedIntoTheBlockGoesBackToWhereTheSoundCopyHasIt(boolean acrossRanges) {
+        if (acrossRanges) {
+            stage.split(new Key(Math.max(PARIS.cell(), ROME.cell()), 0));
+        }
+        write(put(0, "first"));
+        write(put(1, "deleted"));
+        stage.world.runFor(2 * SECONDS);
+        sound.stop(true);
+        write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
+        write(Write.delete("bikes", "b1"));
+        stage.world.runFor(90 * SECONDS);
+        stopAll(false);
+        damaged.drive.damage(Span.of(Stage.key(bike(0), ROME)));
+
+        Findings findings = recover();
+
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
+        assertThat(findings.gone().count()).isZero();
+    }
+
+    /** The founding server holds all that is lent in memory, for all its ranges at once. */
+    @Test
+    void onlyTheRowsThatWereLostAreLent() {
+        IntStream.range(0, 8).forEach(number -> write(put(number, "kept")));
+        stage.world.runFor(45 * SECONDS);
+        stopAll(true);
+        DiskImage before = damaged.drive.image.copy();
+        damaged.drive.damage(Span.GROUND);
+        damaged.drive.image.rows(Span.GROUND).putAll(before.rows(Span.GROUND));
+        damaged.drive.image.rows(Span.of(Stage.key(bike(3), PARIS))).clear();
+        List<ByteString> lent = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            message.getRecovery().getLend().getStepsList().forEach(item -> lent.add(item.getName()));
+            return message;
+        });
+
+        recover();
+
+        assertThat(lent).containsExactly(bike(3).stored().toWire());
+        assertThat(at(PARIS)).hasSize(9);
     }
 
     private void stopAll(boolean soundLags) {

@@ -199,6 +199,22 @@ public final class GroundState implements RangeState {
         return notes.last(after);
     }
 
+    /** For a recovery, while it is resident. Notes that the item at this key, if any, should have had a later version. */
+    public void noteLostWrite(long cell, ItemName name, long version) {
+        byte[] row = index().get(cell, name);
+        if (row != null && Rows.version(row, 0) < version) {
+            double lat = Rows.lat(row, 0);
+            double lon = Rows.lon(row, 0);
+            Change.Builder stay = Change.newBuilder()
+                    .setOrigin(cell)
+                    .setCell(cell)
+                    .setLat(lat)
+                    .setLon(lon);
+            notes.add(++lastNote, name, stay.setVersion(version).build(), lat, lon, 0);
+            notesAtStart = notes.areAtStart();
+        }
+    }
+
     /** What a fetch says beside the note of an item that has left this place. */
     public Fetched.Builder leftBehind(Place place, ItemName name) {
         Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor).setSearched(Wire.of(span));

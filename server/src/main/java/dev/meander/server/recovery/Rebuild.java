@@ -6,24 +6,19 @@ import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
-import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.KeptRows;
-import dev.meander.server.ground.StepService;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
-import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -46,12 +41,7 @@ final class Rebuild {
     private final TreeMap<Key, RangeState> states = new TreeMap<>();
 
     private final Changes changes = new Changes();
-
-    /** The keys of bad blocks, where an older row may show in place of the one that was lost. */
-    private final SpanSet damaged = new SpanSet();
-
-    /** The versions of the steps that have been applied. */
-    private final Set<Long> replayed = new HashSet<>();
+    private final StepReplay replay = new StepReplay();
 
     Rebuild(RangeState.Factory factory, Shelf shelf, LentRows lent, Consumer<String> failed) {
         this.factory = factory;
@@ -72,6 +62,7 @@ final class Rebuild {
         }
         load(Iterables.concat(List.of(copy), tail.absorbed()).iterator(), () -> {
             tail.commands().forEach(command -> apply(Wire.span(copy.getRange()).start(), command));
+            states.values().forEach(replay::noteDoubts);
             for (Span span : wanted) {
                 cut(span.start());
                 if (parts.stream().anyMatch(part -> part.contains(span.end()))) {
@@ -129,7 +120,7 @@ final class Rebuild {
                 failed.accept("the copy of range " + record.getRange().getId() + " has a new bad block");
                 return;
             }
-            skipped.forEach(damaged::add);
+            skipped.forEach(replay::addBadBlock);
             loader.install();
             orphans.delete(rows);
             changes.addAll(rows);
@@ -154,30 +145,10 @@ final class Rebuild {
             merged.takeOver(left, right);
             states.put(start, merged);
         } else if (command.hasSteps() && at(start) instanceof GroundState ground) {
-            List<Change> steps = command.getSteps().getStepsList().stream()
-                    .filter(step -> !lacksBase(ground, step))
-                    .toList();
-            Command.Builder rest = command.toBuilder();
-            rest.getStepsBuilder().clearSteps().addAllSteps(steps);
-            ground.apply(rest.build(), changes);
-            steps.stream().filter(step -> !step.hasCheck()).forEach(step -> replayed.add(step.getVersion()));
+            replay.apply(ground, command, changes);
         } else {
             at(start).apply(command, changes);
         }
-    }
-
-    /**
-     * Whether it is a patch that would change another version than it was meant for, and so give a state that the item
-     * never had. Left out, it shows in the comparison with the home. One that names no base is trusted outside bad blocks.
-     */
-    private boolean lacksBase(GroundState ground, Change step) {
-        if (!step.hasPatch()) {
-            return false;
-        }
-        long found = ground.index().version(StepService.cellOf(step), ItemName.of(step.getName()));
-        return step.getBase() != 0
-                ? found < step.getBase()
-                : damaged.contains(StepService.keyOf(step)) && !replayed.contains(found);
     }
 
     private void cut(Key key) {

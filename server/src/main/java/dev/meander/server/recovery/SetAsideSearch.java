@@ -50,12 +50,19 @@ final class SetAsideSearch implements Disk.RowReader {
         this.end = end;
     }
 
-    /** The first page of the items of a span that has been rebuilt: those with these versions, or all if none is given. */
+    /** The first page of a span that has been rebuilt: the items with these versions or, if none is given, a list of all. */
     static RecoveryReply.Builder pageOf(RowTable rows, Span span, Set<Long> versions) {
         SetAsideSearch search = new SetAsideSearch(_ -> true, span.start(), span.end());
         rows.passAll((key, name, value) -> {
-            if (versions.isEmpty() || (GroundRows.isItem(name) && versions.contains(Rows.version(value, 0)))) {
-                search.row(key, name, value);
+            if (GroundRows.isItem(name) && (versions.isEmpty() || versions.contains(Rows.version(value, 0)))) {
+                Change item = GroundRows.arrival(key.cell(), new ItemName(name), value);
+                search.add(
+                        versions.isEmpty()
+                                ? item.toBuilder()
+                                        .clearValue()
+                                        .clearAttributes()
+                                        .build()
+                                : item);
             }
         });
         return search.finds().setNext(Wire.of(search.end));

@@ -68,7 +68,7 @@ final class Founder {
     }
 
     /** Every server must have been fenced for the plan, and the census taken after that. */
-    CompletableFuture<Void> revive(Plan plan) {
+    CompletableFuture<Void> revive(Plan plan, Spares spares) {
         Map<Copy, Revive.Builder> fromCopies = new LinkedHashMap<>();
         Multimap<Long, Revive.Builder> byNode = LinkedListMultimap.create();
         RecoveryRequest.Discard.Builder discard = RecoveryRequest.Discard.newBuilder();
@@ -90,7 +90,7 @@ final class Founder {
         }
         discard.getRevivedList().forEach(session.map::learn);
         // First, since founding a range may delete a replica that is to lend.
-        return new Lending(session, plan)
+        return new Lending(session, plan, spares)
                 .run()
                 .thenCompose(_ -> session.each(byNode.keySet(), node -> reviveOn(node, byNode.get(node))))
                 .thenCompose(_ -> session.each(

@@ -1,7 +1,10 @@
 package dev.meander.server.recovery.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -11,10 +14,13 @@ import dev.meander.wire.Copy;
 import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -25,50 +31,65 @@ import java.util.function.Function;
 final class Lending {
     private final Session session;
     private final Plan plan;
+    private final Spares spares;
 
-    Lending(Session session, Plan plan) {
+    Lending(Session session, Plan plan, Spares spares) {
+        this.spares = spares;
         this.session = session;
         this.plan = plan;
     }
 
+    /** One at a time, since each question has a server rebuild a range in memory. */
     CompletableFuture<Void> run() {
-        return session.each(plan.loans(), this::lend)
-                .thenCompose(_ -> session.each(plan.revivals(), this::lendPatched));
+        return session.inTurn(plan.loans().iterator(), this::lend)
+                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::lendPatched))
+                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::takeSpares));
     }
 
+    /** A small block can lie between nearly all keys, so only what the best copy lacks is lent. */
     private CompletableFuture<Void> lend(Plan.Loan loan) {
-        Function<Copy, CompletableFuture<?>> borrow = lender -> eachPage(
-                lender,
-                loan.span(),
-                List.of(),
-                items -> gone(loan, lender, items)
-                        .thenCompose(gone -> give(
-                                loan.best(),
-                                items.stream()
-                                        .filter(item -> !gone.contains(placeOf(item)))
-                                        .toList())));
-        return session.inTurn(loan.lenders().iterator(), borrow).thenCompose(_ -> prune(loan));
-    }
-
-    /** The block may have held what removed an older row, which then shows again. */
-    private CompletableFuture<Void> prune(Plan.Loan loan) {
-        if (loan.witness() == null && plan.damagedHomes().isEmpty()) {
+        if (loan.lenders().isEmpty() && plan.damagedHomes().isEmpty()) {
             return completedFuture(null);
         }
-        return eachPage(
-                loan.best(),
-                loan.span(),
-                List.of(),
-                items -> gone(loan, loan.best(), items)
-                        .thenCompose(gone -> give(
-                                loan.best(),
-                                items.stream()
-                                        .filter(item -> gone.contains(placeOf(item)))
-                                        .map(item -> item.toBuilder()
-                                                .clearValue()
-                                                .setDeleted(true)
-                                                .build())
-                                        .toList())));
+        Map<Place, Long> held = new HashMap<>();
+        return eachPage(loan.best(), loan.span(), List.of(), items -> {
+                    items.forEach(item -> held.put(keyOf(item), item.getVersion()));
+                    return prune(loan, items);
+                })
+                .thenCompose(_ -> session.inTurn(
+                        loan.lenders().iterator(),
+                        lender -> eachPage(
+                                lender,
+                                loan.span(),
+                                List.of(),
+                                items -> lend(
+                                        loan,
+                                        lender,
+                                        items.stream()
+                                                .filter(item -> item.getVersion() > held.getOrDefault(keyOf(item), 0L))
+                                                .toList()))));
+    }
+
+    private CompletableFuture<Void> lend(Plan.Loan loan, Copy lender, List<Change> lacking) {
+        return gone(loan, lender, lacking)
+                .thenCompose(gone -> borrow(
+                        lender,
+                        loan.span(),
+                        lacking.stream()
+                                .filter(item -> !gone.contains(placeOf(item)))
+                                .toList(),
+                        items -> give(loan.best(), items)));
+    }
+
+    /** The block may have held what removed an older row of the best copy, which then shows again. */
+    private CompletableFuture<?> prune(Plan.Loan loan, List<Change> items) {
+        return gone(loan, loan.best(), items)
+                .thenCompose(gone -> give(
+                        loan.best(),
+                        items.stream()
+                                .filter(item -> gone.contains(placeOf(item)))
+                                .map(item -> item.toBuilder().setDeleted(true).build())
+                                .toList()));
     }
 
     /** A patch in the best copy's log may take an item from a bad block to any key, and another copy have taken it. */
@@ -78,15 +99,63 @@ final class Lending {
             return completedFuture(null);
         }
         Copy best = copies.getFirst();
+        return eachLender(
+                revival, (lender, span) -> eachPage(lender, span, best.getPatchesList(), items -> give(best, items)));
+    }
+
+    private CompletableFuture<Void> takeSpares(Plan.Revival revival) {
+        List<Copy> copies = revival.copies();
+        if (plan.loans().isEmpty()
+                || !Span.GROUND.overlaps(revival.span())
+                || copies.stream()
+                        .allMatch(
+                                copy -> copy.getLastIndex() == copies.getFirst().getLastIndex())) {
+            return completedFuture(null);
+        }
+        Set<ByteString> held = new HashSet<>();
+        return eachPage(copies.getFirst(), revival.span(), List.of(), items -> {
+                    items.forEach(item -> held.add(item.getName()));
+                    return completedFuture(null);
+                })
+                .thenCompose(_ -> eachLender(
+                        revival,
+                        (lender, span) -> eachPage(lender, span, List.of(), items -> {
+                            List<Change> lacking = items.stream()
+                                    .filter(item -> !held.contains(item.getName()))
+                                    .toList();
+                            return borrow(lender, span, lacking, found -> {
+                                found.forEach(spares::add);
+                                return completedFuture(null);
+                            });
+                        })));
+    }
+
+    private CompletableFuture<Void> eachLender(
+            Plan.Revival revival, BiFunction<Copy, Span, CompletableFuture<?>> work) {
         return session.inTurn(
-                copies.stream().skip(1).iterator(),
+                revival.copies().stream().skip(1).iterator(),
                 lender -> session.inTurn(
                         lender.getPartsList().stream()
                                 .map(Wire::span)
                                 .filter(revival.span()::overlaps)
                                 .map(revival.span()::intersect)
                                 .iterator(),
-                        span -> eachPage(lender, span, best.getPatchesList(), items -> give(best, items))));
+                        span -> work.apply(lender, span)));
+    }
+
+    /** Gets the whole of items that have been listed. Others may share their versions. */
+    private CompletableFuture<Void> borrow(
+            Copy lender, Span span, List<Change> listed, Function<List<Change>, CompletableFuture<?>> take) {
+        Set<Place> wanted = listed.stream().map(Lending::placeOf).collect(toSet());
+        return listed.isEmpty()
+                ? completedFuture(null)
+                : eachPage(
+                        lender,
+                        span,
+                        Lists.transform(listed, Change::getVersion),
+                        items -> take.apply(items.stream()
+                                .filter(item -> wanted.contains(placeOf(item)))
+                                .toList()));
     }
 
     private CompletableFuture<Void> eachPage(
@@ -139,11 +208,14 @@ final class Lending {
                 .thenApply(_ -> gone);
     }
 
-    private static Place placeOf(Change item) {
+    private static Place keyOf(Change item) {
         return Place.newBuilder()
                 .setName(item.getName())
                 .setCell(item.getCell())
-                .setVersion(item.getVersion())
                 .build();
+    }
+
+    private static Place placeOf(Change item) {
+        return keyOf(item).toBuilder().setVersion(item.getVersion()).build();
     }
 }

@@ -51,6 +51,7 @@ final class Reconciler {
     private static final int ITEM_BYTES = 400;
 
     private final Session session;
+    private final Spares spares;
     private final Claims claims;
     private final SpanSet revived;
     private final long passBytes;
@@ -66,8 +67,9 @@ final class Reconciler {
      * @param revived the keys whose ranges may have gone back in time
      * @param items about how many there are
      */
-    Reconciler(Session session, SpanSet revived, long items, long passBytes, Consumer<String> progress) {
+    Reconciler(Session session, Spares spares, SpanSet revived, long items, long passBytes, Consumer<String> progress) {
         this.session = session;
+        this.spares = spares;
         this.claims = new Claims(session);
         this.revived = revived;
         this.passBytes = passBytes;
@@ -134,7 +136,7 @@ final class Reconciler {
                 .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
                 .map(Suspect::name)
                 .toList();
-        return Rescue.search(session, harmed, passBytes / 2)
+        return Rescue.search(session, spares, harmed, passBytes / 2)
                 .thenCompose(rescue -> recall(suspects, rescue))
                 .thenCompose(rescue -> {
                     Map<Boolean, List<Suspect>> covered =

@@ -1,0 +1,28 @@
+# An item that moved into a bad block was lost, beside a copy of it
+
+## Found by
+
+A model trying to break the fixes of `recover`.
+
+## How it showed
+
+One server fell behind, and items then moved. The best copy had a flipped bit at their new place. `recover` listed 24 items as lost, though the lagging copy had them at their old place.
+
+## Cause
+
+Loans cover only the block's keys. The search for harmed items would have looked further, but by then the new ranges have replaced the lagging copy.
+
+## Fix
+
+While any ground has a bad block, the command first takes from each lagging copy the items that the best one lacks, and keeps them as spares. The search for a harmed item looks there too.
+Lending them outright would bring back deleted items whose home lags as well. Keeping the lagging copies would need a second place on the disk for the same keys.
+
+The spares are in the command's memory, up to a quarter of a pass. What does not fit, or is needed after an interruption, is still listed as lost.
+
+## Cost
+
+Up to three more rebuilds for each range with a lagging copy, in a recovery that meets a bad block.
+
+## Test
+
+`SoundCopyScenarioTest.anItemThatMovedIntoTheBlockGoesBackToWhereTheSoundCopyHasIt`, within a range and across two.
