@@ -32,6 +32,21 @@ A kept row must not undo a delete. So it is used only if the item's home lists i
 What is left: moves beyond that limit; snapshots that span more than `notes.retention-ms`; an item that moved while its layer was being dropped; and writes
 after the restore that fill a quarter of the room for notes before `recover` runs.
 
+## Why two cases are still open
+
+**Snapshots that span more than the retention.** The old range's disks are copied some time after the move, and no server knows when. So they would have to keep every departed row for ever,
+or each home a second copy of every item. Any finite time only moves the limit.
+
+**More than the limit leaves one range.** Of 140 items of 140 KB that leave together, 12 are lost, and listed. The rows are already only on the disk. The limit is there for what reads a whole range:
+
+| Tried | Result |
+|---|---|
+| No limit | A recovery's rebuild ran the last survivor out of memory, and a new replica never caught up, since each copy had 300 MB of kept rows. |
+| No row left out, and moves refused at the limit, as when notes are full | None was lost, but 10 of those 140 moves were refused in a healthy cluster. A range could send off 4 such items a second, and took no delete meanwhile. 0.3.0 takes over 100. Not landed. |
+
+Left to try: no limit, with a rebuild that streams its rows to a `Disk.Stage`, and copies that send kept rows after the replica has caught up. The disk then holds all that leaves in the retention time.
+Keeping only each item's newest row loses nothing, and would spare items that go back and forth, but not a fleet that leaves at once.
+
 ## Cost
 
 Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none but in a recovery. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start.
@@ -39,4 +54,4 @@ Cluster version 2. For each move between ranges, each replica writes the old row
 ## Test
 
 `SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
-excuses an item that is gone after snapshots.
+excuses an item that is gone after snapshots. What is open has expected failures: `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention` and `anItemIsKeptHoweverMuchHasLeftItsRange`.

@@ -108,6 +108,18 @@ class RecoveryLimitsScenarioTest {
         assertWaitsForTheBestCopy(new Operator(cluster));
     }
 
+    @Test
+    void seedsThatAreAllEmptyFoundNothing() {
+        List.of(n1, n3).forEach(machine -> machine.stop(true));
+        List.of(n1, n3).forEach(Machine::wipe);
+        List.of(n1, n3).forEach(Machine::start);
+        operator.seeds = List.of(n1.computer.address(), n3.computer.address());
+        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("has any data of a cluster");
+
+        new Operator(cluster).recover();
+        assertThat(served()).containsExactly("b0");
+    }
+
     /** The look reaches only n2. */
     @Test
     void aRunIsHeldToALookOfWhichNoTraceIsWithinReach() {

@@ -232,6 +232,26 @@ class SnapshotMoversScenarioTest {
         KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
     }
 
+    /** Each row counts as 256 KiB, so the range keeps 128 of them. */
+    @Test
+    void anItemIsKeptHoweverMuchHasLeftItsRange() {
+        arrange(false);
+        List<Name> crates = IntStream.range(0, 140).mapToObj(Stage::bike).toList();
+        crates.forEach(crate -> assertThat(stage.client
+                        .writeNow(new Edit(crate, PARIS, 140_000, Condition.NONE))
+                        .error())
+                .isNull());
+        stage.world.runFor(2 * SECONDS);
+        snapshot(early);
+        crates.forEach(crate -> stage.put(crate, SYDNEY));
+        restore();
+
+        Findings.Items gone = new Operator(stage.cluster).recover().gone();
+        KnownIssue.shows(
+                "the lost items",
+                () -> assertThat(gone.count()).as("the lost items").isZero());
+    }
+
     /** The home's copy has the put as pending. The bike has left Paris, and is not in Sydney's copy. */
     @Test
     void aSearchFindsAnItemWhoseMoveItsHomeHasYetToRepeat() {
