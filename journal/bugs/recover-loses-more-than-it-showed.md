@@ -16,6 +16,8 @@ one of those copies. The terms are kept twice, since each place alone fails in a
 
 They are not compared by the plan's code, which changes once a run has fenced: an interrupted run must be able to go on, and must still be held to the look.
 
+A twin: neither the code nor the terms covered bad blocks, so a copy that decayed after the look was used as it was. Both now have the keys at which the ground's best copies are damaged.
+
 At first the servers kept it only in memory, so a restart was enough to lose it. It is now in the record of the remnants, where 0.3.0 passes over it.
 
 **What stays open.** The run has no `--plan`, is on another machine, and every server that the look reached is away or wiped. Each byte within its reach is then as it would be had nobody looked,
@@ -31,4 +33,4 @@ A look's last line gives the command with `--plan`, which holds in every case.
 **Cost.** A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
 
 **Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`, and the expected failure
-`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`.
+`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`.

@@ -116,6 +116,40 @@ class RecoveryFaultsScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    /** The ground is not lost, and its servers are below their reserve. */
+    @Test
+    void groundThatTakesNoWritesForLackOfRoomDoesNotStopTheRun() {
+        List<Machine> holders = addServersWithoutGround();
+        List<Machine> others = cluster.machines.stream()
+                .filter(machine -> !holders.contains(machine))
+                .toList();
+        stage.place(Key.FIRST_HOME, others);
+        replaceDisks(others.get(0), others.get(1));
+        holders.forEach(machine -> machine.drive.nearlyFull++);
+
+        Operator.Run run = operator.begin(true);
+        cluster.await(
+                "the release of every range",
+                60,
+                () -> run.hasSaid("Comparing")
+                        && cluster.ranges(Span.ALL).stream().allMatch(range -> range.getHeldBy() == 0));
+        holders.forEach(machine -> machine.drive.nearlyFull--);
+        run.await();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother(boolean withPlan) {
+        replaceDisks(n1, n2);
+        Findings shown = operator.look();
+        n3.drive.damage(Span.GROUND);
+
+        assertThatThrownBy((withPlan ? operator.carryOut(shown) : operator.begin(true))::await)
+                .hasMessageContaining("showed");
+        assertThat(operator.carryOut(operator.look()).await().gone().count()).isEqualTo(BIKES);
+    }
+
     /** The next run is on another machine, and all servers have restarted. */
     @ParameterizedTest
     @ValueSource(strings = {"first mend", "third mend", "release", "end"})

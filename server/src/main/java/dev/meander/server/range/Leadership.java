@@ -130,6 +130,11 @@ public final class Leadership {
         if (!store.hasRoom() || !majorityHasRoom()) {
             return refusal(Failure.Code.UNAVAILABLE, "disk_full", "takes no writes while its disks are full");
         }
+        return obstacleBesideRoom();
+    }
+
+    /** For the steps of a recovery, which may use the reserve: writes are refused everywhere until they are taken. */
+    public @Nullable Failure obstacleBesideRoom() {
         if (raft.transferring() || !raft.hasQuorum() || freeze.isOn() || replica.isQuarantined()) {
             return replica.notLeader();
         }

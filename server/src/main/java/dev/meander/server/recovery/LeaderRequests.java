@@ -152,7 +152,7 @@ final class LeaderRequests {
         }
 
         void step() {
-            Failure obstacle = replica.descriptor().getHeldBy() == 0 ? leader.obstacle() : null;
+            Failure obstacle = replica.descriptor().getHeldBy() == 0 ? leader.obstacleBesideRoom() : null;
             if (obstacle != null || replica.kind() != RangeKind.GROUND) {
                 reply.accept(Message.newBuilder().setFailure(obstacle != null ? obstacle : wrongKind()));
                 return;

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Look;
@@ -42,10 +44,14 @@ final class Consent {
         this.looks = looks;
     }
 
-    /** Stands for the lost keys, the silent disks that are given up, and the disks that have copies. */
+    /** Stands for the lost keys, the bad blocks, the silent disks that are given up, and the disks that have copies. */
     static String codeOf(Census census, Plan plan) {
-        List<?> terms =
-                List.of(plan.lost().spans(), plan.groundWithoutCopy().spans(), silent(census, plan), sources(plan));
+        List<?> terms = List.of(
+                plan.lost().spans(),
+                plan.groundWithoutCopy().spans(),
+                plan.damagedGround().spans(),
+                silent(census, plan),
+                sources(plan));
         return Hashing.sha256().hashString(terms.toString(), UTF_8).toString().substring(0, CODE_DIGITS);
     }
 
@@ -54,6 +60,7 @@ final class Consent {
                 .setCluster(census.cluster())
                 .addAllSilent(silent(census, plan))
                 .addAllSources(sources(plan))
+                .addAllDamaged(Lists.transform(plan.damagedGround().spans(), Wire::of))
                 .build();
     }
 
@@ -84,6 +91,10 @@ final class Consent {
             }
             if (!atHand.containsAll(look.getSourcesList())) {
                 throw refusal("a copy that the last look showed is no longer within reach", silent);
+            }
+            SpanSet damaged = new SpanSet(Lists.transform(look.getDamagedList(), Wire::span));
+            if (!plan.damagedGround().spans().stream().allMatch(damaged::covers)) {
+                throw refusal("a copy has more bad blocks than the last look showed", silent);
             }
         }
     }

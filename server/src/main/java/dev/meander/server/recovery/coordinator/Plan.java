@@ -121,6 +121,20 @@ record Plan(
         return new Plan(lost, givenUp, revivals, loans, damagedHomes, withoutCopy(leaderless, parts));
     }
 
+    /** The ground whose best copy has a bad block there. */
+    SpanSet damagedGround() {
+        SpanSet damaged = new SpanSet();
+        for (Revival revival : revivals) {
+            if (!revival.copies.isEmpty() && Span.GROUND.contains(revival.span.start())) {
+                revival.copies.getFirst().getDamagedList().stream()
+                        .map(Wire::span)
+                        .filter(revival.span::overlaps)
+                        .forEach(keys -> damaged.add(keys.intersect(revival.span)));
+            }
+        }
+        return damaged;
+    }
+
     /** A remnant has the descriptor of a whole range, and calls the keys that it lacks damaged. */
     private static SpanSet withoutCopy(SpanSet leaderless, List<Part> parts) {
         SpanSet bare = new SpanSet(leaderless.spans().stream()
