@@ -14,7 +14,7 @@ The search for lists inside a wrapper did not look at `crs`. [An earlier fix](cr
 
 ## Fix
 
-That search stops the import at a foreign `crs`. One that is a text counts only beside a list of items, as it may be a station's code.
+That search stops the import at a foreign `crs`. One that is a text counts only beside a list of items, as it may be a station's code. The first fix stopped only after that list had been saved, which a model trying to break it showed. Before `features` or `items` it now stops at once.
 
 ## Cost
 

@@ -19,6 +19,7 @@ The best copy's own items at the block's keys are now put to the same question a
 Ground denies an item that it lacks and would refuse as late, by a note or by its floor. That it merely lacks the item proves nothing, since it may lag.
 
 A copy of the ground with a bad block anywhere is no witness, as a patch in its log may have failed to arrive. Nor is one from before another recovery.
+A model reading this fix saw two ways for it to delete live items: a witness that decays after the survey, and one whose floor an uncommitted drop has raised. Only the stored floor counts now, and none if the rebuild meets a bad block. A test shows the first.
 
 ## Cost
 

@@ -109,6 +109,29 @@ class SoundCopyScenarioTest {
         assertThat(findings.gone().count()).isZero();
     }
 
+    /** Its floor has passed the kept item, with the note of a later delete. */
+    @Test
+    void aCopyThatDecaysAfterTheSurveyDeniesNoItemThatItCannotRead() {
+        write(put(1, "kept"));
+        write(put(0, "deleted"));
+        write(Write.delete("bikes", "b0"));
+        stage.world.runFor(90 * SECONDS);
+        stopAll(true);
+        DiskImage before = damaged.drive.image.copy();
+        damaged.drive.damage(Span.GROUND);
+        damaged.drive.image.rows(Span.GROUND).putAll(before.rows(Span.GROUND));
+        stage.cluster.network.setCensor(message -> {
+            if (message.getRecovery().hasBorrow()) {
+                sound.drive.image.damage(Span.of(Stage.key(bike(1), PARIS)));
+            }
+            return message;
+        });
+
+        recover();
+
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactlyInAnyOrder("b1", "b9");
+    }
+
     /** The founding server holds all that is lent in memory, for all its ranges at once. */
     @Test
     void onlyTheRowsThatWereLostAreLent() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
@@ -37,6 +38,8 @@ final class JsonReader {
     static final int MAX_MEMBERS = 1000;
     /** Starts each record of a JSON text sequence (RFC 7464). */
     static final String RECORD_SEPARATOR = "\u001e";
+
+    private static final Set<String> LISTS = Set.of("features", "items");
 
     private static final int MAX_SHAPES = 1000;
     /** So many elements without a position are held, until their array turns out to have an item. */
@@ -201,6 +204,8 @@ final class JsonReader {
                 boolean crs = name.equals("crs") && !json.isExpectedStartArrayToken();
                 if (crs) {
                     foreignCrs = Crs.isForeign(JsonText.of(json));
+                } else if (foreignCrs && LISTS.contains(name)) {
+                    found = true;
                 } else {
                     found |= findLists(json, path + "." + name, line);
                 }
@@ -215,7 +220,7 @@ final class JsonReader {
 
     /** An array is a list of items if it has one of the usual names, or an element with a position. */
     private boolean readIfItems(JsonParser json, String path, LongSupplier line) {
-        if (path.equals("features") || path.equals("items")) {
+        if (LISTS.contains(path)) {
             readItems(json, line);
             return true;
         }

@@ -191,6 +191,13 @@ class ExactImportTest {
     }
 
     @Test
+    void anotherDatumBeforeAWrappedListStopsTheImportBeforeThatIsRead() {
+        assertThatThrownBy(() ->
+                        read("a.geojson", "{`data`:{`crs`:`EPSG:4230`,`features`:[\n{`id`:`a`,`lat`:1,`lon`:2}]}}"))
+                .hasMessageStartingWith("line 1: the crs");
+    }
+
+    @Test
     void aSecondHeaderInAnotherOrderStopsTheImport() {
         assertThatThrownBy(() -> read("a.csv", "id,lat,lon\na,1,2\nid,lon,lat\nb,4,3\n"))
                 .isInstanceOf(BadFileException.class)

@@ -28,11 +28,10 @@ final class GroundDenial implements Disk.RowReader {
     static RecoveryReply.Builder of(Rebuild.Result copy, List<Place> items) {
         GroundDenial read = new GroundDenial();
         RowTable.of(copy.rows()).passAll(read);
-        long floor = copy.metas().getFirst().getFloor();
         RecoveryReply.Builder reply = RecoveryReply.newBuilder();
         for (Place item : items) {
-            boolean late =
-                    item.getVersion() <= floor || item.getVersion() < read.lastNotes.getOrDefault(item.getName(), 0L);
+            boolean late = item.getVersion() <= copy.floor()
+                    || item.getVersion() < read.lastNotes.getOrDefault(item.getName(), 0L);
             if (late && !read.held.contains(at(item.getName(), item.getCell()))) {
                 reply.addGone(item);
             }

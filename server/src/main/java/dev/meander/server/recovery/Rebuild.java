@@ -30,8 +30,10 @@ final class Rebuild {
     /**
      * @param metas of the wanted spans, in their order
      * @param rows of those spans, and of no other keys
+     * @param floor up to which it has every version that reached it and stayed: the stored floor, or 0 beside a bad block.
+     *     The log may raise it by entries that were never committed.
      */
-    record Result(List<RangeMeta> metas, Changes rows) {}
+    record Result(List<RangeMeta> metas, Changes rows, long floor) {}
 
     private final RangeState.Factory factory;
     private final Shelf shelf;
@@ -42,6 +44,7 @@ final class Rebuild {
 
     private final Changes changes = new Changes();
     private final StepReplay replay = new StepReplay();
+    private long floor = Long.MAX_VALUE;
 
     Rebuild(RangeState.Factory factory, Shelf shelf, LentRows lent, Consumer<String> failed) {
         this.factory = factory;
@@ -71,7 +74,7 @@ final class Rebuild {
             }
             states.values().forEach(state -> state.save(changes));
             done.accept(new Result(
-                    wanted.stream().map(span -> at(span.start()).meta()).toList(), within(new SpanSet(wanted))));
+                    wanted.stream().map(span -> at(span.start()).meta()).toList(), within(new SpanSet(wanted)), floor));
         });
     }
 
@@ -121,6 +124,7 @@ final class Rebuild {
                 return;
             }
             skipped.forEach(replay::addBadBlock);
+            floor = Math.min(floor, skipped.isEmpty() ? record.getMeta().getFloor() : 0);
             loader.install();
             orphans.delete(rows);
             changes.addAll(rows);

@@ -183,7 +183,7 @@ public final class RecoveryService {
         });
         if (!revive.hasSource()) {
             found.accept(new Rebuild.Result(
-                    Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), new Changes()));
+                    Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), new Changes(), 0));
             return;
         }
         open(
