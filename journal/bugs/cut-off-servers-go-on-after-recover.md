@@ -18,6 +18,9 @@ The first fix let eight servers, or all three voters of a range, stand for half 
 - **All three voters.** Such a range needs a quorum for writes, but within 18 s, so that slow gossip on busy servers does not hold up sound ranges. A recovery that gives up three servers or more waits that long.
   We first stopped its queries too, and `FaultScenarioTest.aQueryAnswersWithEveryServerFrozenButThoseOfItsRange` failed, rightly.
 
+A model testing that fix restarted five cut-off servers of twelve together, and they saved writes again. Ranges are not saved with the list of servers, so they counted only the holders of their own ranges.
+A server now counts every listed one until it has heard of a range for every key.
+
 A range without the lease has no leader. Gating only its answers would have let the far side repair it onto three of its own servers, and would have left `recover` nothing to mend where most servers really are dead.
 
 | Weighed | Why not |

@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Versions;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
@@ -17,6 +18,8 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -53,15 +56,35 @@ class LargeCutOffScenarioTest {
         form(2);
         List<Machine> island = new ArrayList<>(holders.subList(0, 2));
         island.addAll(others.subList(0, SERVERS / 3 - 2));
-        Operator operator = new Operator(stage.cluster);
-        List<Computer> far = new ArrayList<>(List.of(theirs.computer));
-        List<Computer> near = new ArrayList<>(List.of(operator.computer, stage.client.computer));
-        stage.cluster.machines.forEach(machine -> (island.contains(machine) ? far : near).add(machine.computer));
-        stage.cluster.network.separate(far, near);
-        operator.recover();
+        cutOffAndRecover(island);
 
         assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).saved()).isFalse();
         assertThat(theirs.readNow(AT_PARIS).error()).hasMessageContaining("is unavailable");
+    }
+
+    /** They have saved the list of servers, but hear only of the ranges that they hold themselves. */
+    @Test
+    void aFewThatRestartWhileCutOffDoNotTakeTheHoldersThatTheyKnowForAll() {
+        form(2);
+        List<Machine> island = new ArrayList<>(holders);
+        while (island.size() < SERVERS / 3) {
+            List<Machine> neighbours = stage.cluster.ranges(Span.ALL).stream()
+                    .map(stage.cluster::holders)
+                    .filter(group -> !Collections.disjoint(group, island))
+                    .flatMap(List::stream)
+                    .filter(machine -> !island.contains(machine))
+                    .toList();
+            island.add(Collections.max(
+                    neighbours, Comparator.comparingInt(machine -> Collections.frequency(neighbours, machine))));
+        }
+        cutOffAndRecover(island);
+        island.forEach(machine -> machine.stop(true));
+        island.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+
+        for (int number = 0; number < 100; number++) {
+            assertThat(theirs.writeNow(Edit.put(bike(number), PARIS)).saved()).isFalse();
+        }
     }
 
     @Test
@@ -113,6 +136,15 @@ class LargeCutOffScenarioTest {
         var status = stage.client.client.status();
         stage.cluster.await("a status", 11, status::isDone);
         assertThat(status.join().getClusterVersion()).isEqualTo(2);
+    }
+
+    private void cutOffAndRecover(List<Machine> island) {
+        Operator operator = new Operator(stage.cluster);
+        List<Computer> far = new ArrayList<>(List.of(theirs.computer));
+        List<Computer> near = new ArrayList<>(List.of(operator.computer, stage.client.computer));
+        stage.cluster.machines.forEach(machine -> (island.contains(machine) ? far : near).add(machine.computer));
+        stage.cluster.network.separate(far, near);
+        operator.recover();
     }
 
     private void assertLedThroughout(Key key) {

@@ -1,5 +1,6 @@
 package dev.meander.server.lease;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
@@ -167,13 +168,18 @@ public final class MembershipLease {
         return node == self || vouchedNanos.getOrDefault(node, NEVER) > nanos;
     }
 
-    /** Dead servers stay on the list until they are drained, and must not count once their replicas are replaced. */
+    /**
+     * Dead servers stay on the list until they are drained, and must not count once their replicas are replaced. But only
+     * that list is saved, so after a start any server on it may hold a range that this one has yet to hear of.
+     */
     private List<Long> holders() {
         if (countedAt != map.position()) {
             countedAt = map.position();
-            holders = map.routes(Span.ALL).stream()
-                    .flatMap(route -> voters(route.range().getMembers()))
-                    .distinct()
+            Stream<Long> nodes = map.isWhole() && map.route(Key.CONTROL) != null
+                    ? map.routes(Span.ALL).stream()
+                            .flatMap(route -> voters(route.range().getMembers()))
+                    : map.servers().stream().map(Server::getId);
+            holders = nodes.distinct()
                     .filter(node -> !isGone(node) && !hasState(node, Server.State.REPLACED))
                     .toList();
         }
