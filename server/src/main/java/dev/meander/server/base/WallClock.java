@@ -85,12 +85,20 @@ public final class WallClock {
 
     /**
      * Like {@link #learn}, with what other servers have kept since most clocks were last heard. It is taken only for want
-     * of better. Their machines may have been paused meanwhile, so it is doubted as after a leap.
+     * of better. Their machines may have been paused meanwhile, so it is doubted as after a leap. So may this one have been, with
+     * its wall clock too, so a later upper bound is always taken.
      */
     public void learnSecondHand(long earliest, long latest, long sinceNanos) {
-        if (!isCurrent()) {
-            long now = loop.nanos();
-            bounds = new Bounds(earliest, new Bounds(earliest, latest, sinceNanos).at(now).latest, now);
+        long now = loop.nanos();
+        long theirs = new Bounds(earliest, latest, sinceNanos).at(now).latest;
+        Bounds own = bounds;
+        if (own != null && isCurrent()) {
+            // Without the margin, servers would raise each other's bounds by every round trip.
+            if (theirs > latestMillis() + LEAP_MILLIS) {
+                bounds = new Bounds(own.at(now).earliest, theirs, now);
+            }
+        } else {
+            bounds = new Bounds(earliest, theirs, now);
             vague = false;
             doubtedUntilNanos = OptionalLong.of(now + SURVEY_NANOS);
             wantedNanos = isCurrent() ? OptionalLong.empty() : wantedNanos;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.ClockLead;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +23,19 @@ class WallClockTest implements Loop {
         wallMillis += 60_000;
 
         assertThat(clock.isCurrent()).isFalse();
+    }
+
+    /** With both its clocks stopped, it has seen no leap. */
+    @Test
+    void deadlinesCountFromTheLatestTimeThatAnyServerHasKeptWhileMostAreOut() {
+        WallClock clock = new WallClock(this);
+        clock.learn(wallMillis, wallMillis, nanos());
+
+        clock.learnSecondHand(wallMillis, wallMillis + 20_000, nanos());
+
+        assertThat(clock.isCurrent()).isTrue();
+        assertThat(clock.latestMillis()).isEqualTo(wallMillis + 20_000);
+        assertThat(clock.expiredMillis()).isLessThan(wallMillis);
     }
 
     @Override

@@ -1,0 +1,27 @@
+# A machine that was paused during an outage gave items early deadlines
+
+## Found by
+
+A model trying to break the time that is kept while a zone is out. It showed on 0.3.0 too.
+
+## How it showed
+
+Three servers of five were out. A fourth was paused for 20 s with both its clocks stopped. When the zone returned, 43 to 64 of 100 items with a time to live of 40 s went after 23 s.
+
+## Cause
+
+The machine saw no leap, and trusted bounds that were 20 s behind. With most servers reporting, the leader's next answer contradicts those. In an outage it can only pass on what the others have kept, and that was taken only by a server that had no time of its own.
+
+## Fix
+
+A server always takes the others' upper bound if it is over a second later than its own. Deadlines count from that bound, so they can only be late.
+
+If all the surviving machines are paused together like this, nothing in reach knows the time. That is the case of most clocks being wrong.
+
+## Cost
+
+None.
+
+## Test
+
+`WallClockTest.deadlinesCountFromTheLatestTimeThatAnyServerHasKeptWhileMostAreOut`.
