@@ -25,4 +25,4 @@ Up to three more rebuilds for each range with a lagging copy, in a recovery that
 
 ## Test
 
-`SoundCopyScenarioTest.anItemThatMovedIntoTheBlockGoesBackToWhereTheSoundCopyHasIt`, within a range and across two.
+`SoundCopyScenarioTest.anItemThatMovedIntoTheBlockGoesBackToWhereTheSoundCopyHasIt`, within a range and across two. The interruption is an expected failure there.

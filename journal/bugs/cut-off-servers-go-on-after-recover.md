@@ -39,7 +39,7 @@ A range without the lease has no leader. Gating only its answers would have let 
 | Two of three servers | Stop at the first failure. No fix is possible. |
 | Half of a cluster or more | Stop at the loss of a minority of the servers or, for exactly half, at the loss of one of two rooms. |
 | All servers but those of one zone | Stop every range at one fault, the loss of a zone, though each has its majority. They are a minority only if that zone has most of the servers. |
-| All three replicas of a range, as to queries | Make a query need other servers than those of its ground, against promise 5. `recover` founds such ground empty only by `--plan`. |
+| All three replicas of a range, as to queries | Stop a range's queries whenever half of the cluster is down, though all its replicas run. That is possible, since the quorum is kept in the background. We chose against it, as a fault test holds the range to answering then. `recover` founds such ground empty only by `--plan`. |
 
 **Cost.** In a cluster of five or more, ranges stop when under half of the servers are in touch, and the others are not all in one zone: after 6 s. With all three replicas only their writes stop, after 18 s. They serve again when enough return, or after `recover`. A recovery takes 6 or 18 s longer.
 Above sixteen servers each makes 7 calls a second, whose answers have 10 bytes a server: 27 kB/s at 400. In the simulator, a range of 400 servers kept a leader throughout the silent loss of a zone. At cluster version 1 eight servers are still enough. A server with few peers, of which one is silent, sends up to 16 small calls

@@ -31,7 +31,7 @@ The causal clock started anew with each process. A server testified once its dis
 ## Cost
 
 About 20 bytes in a reply, 10 in a ping's answer, 8 in a batch of the log and 3 in one between servers. When a server starts, its peers send each other one batch more, and reads that meet an older token are asked again under a new lease.
-If a range has no leader just then, they wait for one. The leap ends the searches of several replies that are running as it spreads.
+If a range has no leader just then, they wait for one. The leap ends the searches of several replies that are running as it spreads. A test that had a stream end whole after a sleep of 12 s through such a restart was given up for one that also takes that error.
 
 ## Test
 

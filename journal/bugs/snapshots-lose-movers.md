@@ -42,7 +42,7 @@ or each home a second copy of every item. Any finite time only moves the limit.
 | Tried | Result |
 |---|---|
 | No limit | A recovery's rebuild ran the last survivor out of memory, and a new replica never caught up, since each copy had 300 MB of kept rows. |
-| No row left out, and moves refused at the limit, as when notes are full | None was lost, but 10 of those 140 moves were refused in a healthy cluster. A range could send off 4 such items a second, and took no delete meanwhile. 0.3.0 takes over 100. Not landed. |
+| No row left out, and moves refused at the limit, as when notes are full | None was lost, but 10 of those 140 moves were refused in a healthy cluster. A range could send off 4 such items a second, and took no delete meanwhile. 0.3.0 takes over 100. Not landed: it refuses writes in plain use, with no fault, to spare items that `recover` lists after all disks were restored to different moments. |
 
 Left to try: no limit, with a rebuild that streams its rows to a `Disk.Stage`, and copies that send kept rows after the replica has caught up. The disk then holds all that leaves in the retention time.
 Keeping only each item's newest row loses nothing, and would spare items that go back and forth, but not a fleet that leaves at once.

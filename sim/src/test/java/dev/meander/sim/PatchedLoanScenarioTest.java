@@ -14,6 +14,7 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,13 @@ class PatchedLoanScenarioTest {
         List<ItemName> setBack = findings.setBack().first();
         Map<String, Object> patched = Map.of("owner", "alice", "paid", true);
         // A patch that names no base cannot tell the first item's row, which is too old, from the second's.
-        assertThat(fields(0)).isEqualTo(version == 1 ? patched : Map.of("owner", "alice"));
+        Map<String, Object> first = fields(0);
+        Runnable hadThatState = () -> assertThat(first).as("fields").isEqualTo(Map.of("owner", "alice"));
+        if (version == 1) {
+            KnownIssue.shows("paid", hadThatState::run);
+        } else {
+            hadThatState.run();
+        }
         assertThat(fields(1)).isEqualTo(patched);
         assertThat(fields(2)).isEqualTo(Map.of("owner", "carol", "paid", true));
         assertThat(setBack)

@@ -11,6 +11,7 @@ import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.world.SimLoop;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.FetchRequest;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
@@ -18,6 +19,7 @@ import dev.meander.wire.Place;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RetentionScenarioTest {
@@ -30,6 +32,11 @@ class RetentionScenarioTest {
         stage.populate(20);
         stage.world.runFor(10 * SECONDS);
         assertThat(retentions()).containsOnly(3000);
+        CompletableFuture<ClusterStatus> status = stage.client.client.status();
+        stage.cluster.await("a status", 11, status::isDone);
+        assertThat(status.join().getNoticesList())
+                .extracting(ClusterStatus.Problem::getWhat)
+                .contains("The servers have notes.retention-ms=30000, and some ranges have 3000.");
 
         stage.world.runFor(60 * SECONDS);
 

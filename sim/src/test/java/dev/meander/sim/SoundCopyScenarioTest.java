@@ -16,6 +16,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,32 @@ class SoundCopyScenarioTest {
         if (acrossRanges) {
             stage.split(new Key(Math.max(PARIS.cell(), ROME.cell()), 0));
         }
+        moveIntoTheBlock();
+
+        Findings findings = recover();
+
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
+        assertThat(findings.gone().count()).isZero();
+    }
+
+    @Test
+    void itDoesSoAfterAnInterruptedRunToo() {
+        moveIntoTheBlock();
+        lost.wipe();
+        stage.cluster.machines.forEach(Machine::start);
+        Operator operator = new Operator(stage.cluster);
+        Operator.Run run = operator.begin(true);
+        stage.cluster.await("the new ranges", 120, () -> run.hasSaid("Holding writes"));
+        run.interrupt();
+        stage.world.runFor(5 * SECONDS);
+
+        long gone = operator.recover().gone().count();
+
+        KnownIssue.shows("items lost", () -> assertThat(gone).as("items lost").isZero());
+    }
+
+    private void moveIntoTheBlock() {
         write(put(0, "first"));
         write(put(1, "deleted"));
         stage.world.runFor(2 * SECONDS);
@@ -101,12 +128,6 @@ class SoundCopyScenarioTest {
         stage.world.runFor(90 * SECONDS);
         stopAll(false);
         damaged.drive.damage(Span.of(Stage.key(bike(0), ROME)));
-
-        Findings findings = recover();
-
-        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
-        assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
-        assertThat(findings.gone().count()).isZero();
     }
 
     /** Its floor has passed the kept item, with the note of a later delete. */

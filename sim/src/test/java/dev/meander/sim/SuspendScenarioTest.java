@@ -342,8 +342,11 @@ class SuspendScenarioTest {
                     stage.world.runFor(2 * SECONDS);
                 });
 
-        assertThat(result)
-                .matches(stream -> stream.error() != null || stream.hits().size() == 60, "whole, or failed");
+        if (result.error() == null) {
+            assertThat(result.hits()).hasSize(60);
+        } else {
+            assertThat(result.error()).hasMessageContaining("for longer than");
+        }
     }
 
     /** {@code meanwhile} is given the sleeper, and what moves the items to ground that the stream has read. */
