@@ -17,6 +17,9 @@ Loans cover only the block's keys. The search for harmed items would have looked
 While any ground has a bad block, the command first takes from each lagging copy the items that the best one lacks, and keeps them as spares. The search for a harmed item looks there too.
 Lending them outright would bring back deleted items whose home lags as well. Keeping the lagging copies would need a second place on the disk for the same keys.
 
+The first fix gave a spare to any item that looked harmed. A model trying to break it brought back 660 dropped items, of which only the note of a move was left. An older test showed that a folder from before
+an earlier recovery gave deleted values. A spare is now used only if the item's home has it in a bad block, and only copies from after the last recovery give any.
+
 The spares are in the command's memory, up to a quarter of a pass. What does not fit, or is needed after an interruption, is still listed as lost.
 
 ## Cost

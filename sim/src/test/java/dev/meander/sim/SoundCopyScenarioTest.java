@@ -118,6 +118,24 @@ class SoundCopyScenarioTest {
         KnownIssue.shows("items lost", () -> assertThat(gone).as("items lost").isZero());
     }
 
+    /** With the homes lost, only the note of its move is left of it, so it looks harmed. */
+    @Test
+    void anItemThatMovedAndWasDroppedDoesNotComeBackFromTheSoundCopy() {
+        write(put(0, "dropped"));
+        stage.world.runFor(2 * SECONDS);
+        sound.stop(true);
+        write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
+        await(stage.client.client.dropLayer("bikes"));
+        stage.world.runFor(22 * SECONDS);
+        stopAll(false);
+        damaged.drive.damage(Span.HOMES);
+        damaged.drive.damage(Span.of(Key.FIRST.next()));
+
+        recover();
+
+        assertThat(at(PARIS)).isEmpty();
+    }
+
     private void moveIntoTheBlock() {
         write(put(0, "first"));
         write(put(1, "deleted"));

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Change;
@@ -41,6 +42,7 @@ final class Lending {
 
     /** One at a time, since each question has a server rebuild a range in memory. */
     CompletableFuture<Void> run() {
+        plan.loans().forEach(loan -> spares.addBadBlock(loan.span()));
         return session.inTurn(plan.loans().iterator(), this::lend)
                 .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::lendPatched))
                 .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::takeSpares));
@@ -130,10 +132,15 @@ final class Lending {
                         })));
     }
 
+    /** A copy from before an earlier recovery may hold what has been deleted since. */
     private CompletableFuture<Void> eachLender(
             Plan.Revival revival, BiFunction<Copy, Span, CompletableFuture<?>> work) {
+        long epoch = Ids.epochOf(revival.copies().getFirst().getGeneration());
         return session.inTurn(
-                revival.copies().stream().skip(1).iterator(),
+                revival.copies().stream()
+                        .skip(1)
+                        .filter(copy -> Ids.epochOf(copy.getGeneration()) == epoch)
+                        .iterator(),
                 lender -> session.inTurn(
                         lender.getPartsList().stream()
                                 .map(Wire::span)

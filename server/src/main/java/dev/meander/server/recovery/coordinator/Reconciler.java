@@ -136,7 +136,7 @@ final class Reconciler {
                 .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
                 .map(Suspect::name)
                 .toList();
-        return Rescue.search(session, spares, harmed, passBytes / 2)
+        return Rescue.search(session, harmed, passBytes / 2)
                 .thenCompose(rescue -> recall(suspects, rescue))
                 .thenCompose(rescue -> {
                     Map<Boolean, List<Suspect>> covered =
@@ -148,8 +148,13 @@ final class Reconciler {
                 });
     }
 
-    /** Adds the rows that the ground has kept of items which had left it. */
+    /** Adds the spares, and the rows that the ground has kept of items which had left it. */
     private CompletableFuture<Rescue> recall(List<Suspect> suspects, Rescue rescue) {
+        suspects.stream()
+                .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
+                .map(suspect -> spares.of(suspect.evidence))
+                .filter(Objects::nonNull)
+                .forEach(rescue::add);
         List<Place> notes = suspects.stream()
                 .filter(suspect -> rescue.covers(suspect.name()))
                 .map(Suspect::keptRow)

@@ -12,13 +12,12 @@ import dev.meander.wire.RecoveryRequest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds older versions of items in set-aside folders and among the {@link Spares}. When ranges go back to different moments, an item that moved in
+ * Finds older versions of items in set-aside folders. When ranges go back to different moments, an item that moved in
  * between may have left the one and not yet reached the other, while an older copy of the first still has it.
  *
  * <p>Only the disks of the lost ranges count. A folder that was set aside long ago may hold what has been deleted since.
@@ -47,9 +46,8 @@ final class Rescue {
                 .toList();
     }
 
-    static CompletableFuture<Rescue> search(Session session, Spares spares, List<ByteString> names, long maxBytes) {
+    static CompletableFuture<Rescue> search(Session session, List<ByteString> names, long maxBytes) {
         Rescue rescue = new Rescue(session, maxBytes);
-        names.stream().map(spares::of).filter(Objects::nonNull).forEach(rescue::add);
         return session.each(
                         session.answering(),
                         node -> session.inTurn(

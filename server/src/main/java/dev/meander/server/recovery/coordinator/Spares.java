@@ -1,8 +1,14 @@
 package dev.meander.server.recovery.coordinator;
 
 import com.google.protobuf.ByteString;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.home.HomeRow;
 import dev.meander.wire.Change;
+import dev.meander.wire.Evidence;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spares {
     private final Map<ByteString, Change> byName = new HashMap<>();
+    private final SpanSet badBlocks = new SpanSet();
     private long room;
 
     Spares(long maxBytes) {
@@ -26,8 +33,17 @@ final class Spares {
         }
     }
 
+    void addBadBlock(Span keys) {
+        badBlocks.add(keys);
+    }
+
+    /** Only if its home has the item in a bad block. Any other that the best copy lacks may have been deleted. */
     @Nullable
-    Change of(ByteString name) {
-        return byName.get(name);
+    Change of(List<Evidence> evidence) {
+        ByteString name = evidence.getFirst().getName();
+        boolean inBadBlock = evidence.stream()
+                .filter(each -> each.getKind() == Evidence.Kind.HOME && each.getCell() != HomeRow.NOWHERE)
+                .anyMatch(home -> badBlocks.contains(ItemName.of(name).groundKey(home.getCell())));
+        return inBadBlock ? byName.get(name) : null;
     }
 }
