@@ -108,6 +108,7 @@ final class Lending {
     private CompletableFuture<Void> takeSpares(Plan.Revival revival) {
         List<Copy> copies = revival.copies();
         if (plan.loans().isEmpty()
+                || spares.isFull()
                 || !Span.GROUND.overlaps(revival.span())
                 || copies.stream()
                         .allMatch(

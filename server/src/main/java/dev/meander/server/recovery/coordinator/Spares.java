@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Protos;
 import dev.meander.server.home.HomeRow;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * the lagging copy is gone by the time that the comparison with the homes tells which.
  */
 final class Spares {
+    /** What one takes in memory beyond its encoded size. */
+    private static final int ITEM_BYTES = 300;
+
     private final Map<ByteString, Change> byName = new HashMap<>();
     private final SpanSet badBlocks = new SpanSet();
     private long room;
@@ -27,10 +31,17 @@ final class Spares {
 
     /** What does not fit is left out, and is then listed as lost if it is. */
     void add(Change item) {
-        if (item.getSerializedSize() <= room) {
-            room -= item.getSerializedSize();
-            byName.merge(item.getName(), item, (one, other) -> one.getVersion() > other.getVersion() ? one : other);
+        long bytes = ITEM_BYTES + item.getSerializedSize();
+        if (bytes <= room) {
+            room -= bytes;
+            // It shares its bytes with the whole page that it came in.
+            Change own = Protos.parse(Change.parser(), item.toByteString());
+            byName.merge(own.getName(), own, (one, other) -> one.getVersion() > other.getVersion() ? one : other);
         }
+    }
+
+    boolean isFull() {
+        return room <= ITEM_BYTES * 2;
     }
 
     void addBadBlock(Span keys) {
