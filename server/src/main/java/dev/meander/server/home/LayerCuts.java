@@ -25,7 +25,7 @@ public final class LayerCuts {
     private long forgottenDrop;
 
     private final long markWhenLost;
-    private final long forgottenDropWhenLost;
+    private long forgottenDropWhenLost;
 
     public LayerCuts(RangeMeta meta) {
         markWhenLost = meta.getMarkWhenLost();
@@ -121,6 +121,11 @@ public final class LayerCuts {
                 byLayer.remove(cut.getDrop().getLayer(), cut);
                 forgottenDrop =
                         Math.max(forgottenDrop, cut.getTracked() ? cut.getDrop().getStamp() : 0);
+                if (cut.getVersion() <= markWhenLost) {
+                    // The copy did have it, however long the recovery takes.
+                    forgottenDropWhenLost =
+                            Math.max(forgottenDropWhenLost, cut.getDrop().getStamp());
+                }
             }
         }
     }
