@@ -4,23 +4,35 @@ One entry for each bug: who found it, how it showed, its cause, the fix with the
 labelled them all. Those that are still open are among the README's [known issues](../../README.md#known-issues).
 
 - [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
+- [`cancelDrain` returned before the cancel was committed](a-cancel-returned-before-its-commit.md)
+- [A gateway never found the servers that had joined since its last poll](a-client-missed-new-servers.md)
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
 - [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
+- [A drain stood still while a zone was out](a-drain-waited-for-a-zone.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
+- [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
+- [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
+- [A voter that missed a split waits for the neighbour](a-missed-split-waits-for-the-neighbour.md)
+- [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
+- [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
+- [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
+- [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
+- [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
+- [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
 - [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
 - [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
@@ -35,6 +47,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Servers on copies of a cluster's folders had the originals' sound disks given up](copied-folders-condemn-their-originals.md)
 - [Copies of a cluster's folders pass for its servers after a move](copies-pass-for-a-move.md)
 - [Credentials were empty after a loss of power](credentials-not-synced.md)
+- [The `crs` of a collection inside a wrapper was ignored](crs-in-a-wrapper-ignored.md)
 - [A `crs` inside a geometry was ignored](crs-in-geometry-ignored.md)
 - [A server that was cut from the control range's leader alone counted as down](cut-from-control-counts-as-down.md)
 - [Servers that were only cut off went on serving after `recover` had given them up](cut-off-servers-go-on-after-recover.md)
@@ -47,11 +60,14 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
 - [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
 - [On slow disks expiry fell ever further behind](expiry-starves-on-slow-disks.md)
-- [`explain` leaves out the witness of a search](explain-omits-the-witness.md)
+- [`explain` left out the witness of a search](explain-omits-the-witness.md)
 - [`export /dev/stdout >> file` replaced the file](export-to-dev-stdout-replaces-file.md)
 - [A batch whose writes all failed counted as `ok`](failed-batches-count-ok.md)
 - [After a change of the control range's leader, `status` advised `recover`](false-no-majority.md)
 - [`--field-column` missed a padded header](field-column-not-found.md)
+- [The first burst of an overload waits long, or ends in doubt](first-burst-outlasts-its-writes.md)
+- [A flood of calls to frozen servers ended seconds past its timeout](floods-end-past-their-timeout.md)
+- [A put that was folded with older ones timed out with the oldest](folded-put-timed-out-early.md)
 - [A NUL got a formula past the export's guard](formula-behind-nul.md)
 - [A founder heard only one address of a name](founder-hears-one-address.md)
 - [Gateways failed `/readyz` while they served, if the control range was silent](gateways-were-not-ready-beside-a-silent-control-range.md)
@@ -64,12 +80,16 @@ labelled them all. Those that are still open are among the README's [known issue
 - [An import dropped cells and lists, and took west for east](import-drops-cells.md)
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
+- [An interrupted `recover` never named the items that it gave up](interrupted-recover-hides-losses.md)
 - [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)
+- [Two joined tables were saved with their coordinates swapped](joined-tables-swap-coordinates.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
+- [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)
+- [An edge of nearly half the globe took in items beyond its end](long-edge-overshoots.md)
 - [With a long lease, one server's death left writes in doubt](long-lease-outlasts-receipts.md)
 - [A few long Redis commands killed a gateway](long-redis-commands-killed-a-gateway.md)
 - [A nearly full follower stopped merging its runs, and halted for lack of file descriptors](low-space-piles-up-runs.md)
@@ -81,6 +101,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [One batch of moving patches ran all servers out of memory, and again after each restart](moving-patches-exhaust-the-heap.md)
 - [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
 - [New folders were not synced into their parents](new-folders-not-synced.md)
+- [A server that restarted while most were out refused writes with a time to live](no-time-while-most-servers-are-out.md)
 - [Notes could outgrow memory, and then moves ended in doubt](notes-outgrow-memory.md)
 - [A drop that had timed out deleted items that were put after its repeat had succeeded](old-drop-deletes-reloaded-layer.md)
 - [`recover` took an old home for a damaged one, and brought deleted items back](old-home-undoes-deletes.md)
@@ -89,6 +110,9 @@ labelled them all. Those that are still open are among the README's [known issue
 - [One server's wrong clock took the time from a backup's items, and added it to new ones](one-wrong-clock-changes-time-left.md)
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
+- [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
+- [A burst of hard polygons stops a cluster](polygons-stop-a-cluster.md)
+- [A plain object's id was replaced by one under `properties`](properties-replace-a-plain-objects-id.md)
 - [An HTTP put lost the fields after the 33rd member](put-drops-late-fields.md)
 - [A client throttled quiet ground along with a crowd](quiet-ground-throttled-with-crowd.md)
 - [Without follower reads, one broken link from a client failed a range's searches](reads-took-no-detour.md)
@@ -102,23 +126,34 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` ignored the remnants in a folder that was set aside](recover-ignores-remnants-that-are-set-aside.md)
 - [`recover` never ended if an empty server ran the last release](recover-loops-on-an-old-spare.md)
 - [`recover --accept-loss` lost more than the look before it had shown](recover-loses-more-than-it-showed.md)
+- [`recover` destroyed moving items that a sound copy had](recover-loses-movers-beside-a-sound-copy.md)
+- [`recover` applied a patch to an older row](recover-patches-an-older-row.md)
 - [One bad block made `recover` take most of the ground from an old copy](recover-prefers-an-old-copy-to-a-damaged-one.md)
+- [`recover` let the ground answer before it had the homes' pending writes](recover-releases-ground-too-soon.md)
 - [`recover` ran out of memory on long ids, while it held every home](recover-runs-out-of-memory.md)
 - [`recover` stops at a range that loses its majority just after the first survey](recover-stops-amid-a-move.md)
-- [`recover` waits five minutes for a server that has no room to start](recover-waits-for-a-full-server.md)
+- [`recover` held every home, and then stopped at ground that had no room](recover-stops-at-ground-without-room.md)
+- [`recover` brought back items that a sound copy had as deleted](recover-undeletes-beside-a-sound-copy.md)
+- [`recover` waited five minutes for a server whose disk had no room](recover-waits-for-a-full-server.md)
 - [Items expired early after `recover` founded the control range again](recovery-forgets-clock-lead.md)
+- [One refusal did not end with its counter's name](refusal-without-its-counter.md)
+- [A replica's id wraps after 8 million changes of its range](replica-ids-wrap.md)
 - [A restart lifted a recovery's fence, and the next run discarded the writes since](restart-lifts-a-recovery-fence.md)
-- [Servers that restart together witness a paused server's dead lease](restarted-witnesses-back-a-dead-lease.md)
+- [Servers that restarted together witnessed a paused server's dead lease](restarted-witnesses-back-a-dead-lease.md)
 - [A restore said "complete" without half of the items that never expire](restore-complete-with-items-missing.md)
+- [A restore that is killed in its last step cannot be told to have succeeded](restore-killed-in-its-last-step.md)
 - [A restore set back writes that had been acknowledged](restore-overwrites-acknowledged-writes.md)
 - [`notes.retention-ms` could not be changed, and nothing said so](retention-setting-ignored.md)
 - [Rows above the header were skipped as a title](rows-above-header-skipped.md)
 - [A search chased a fast-moving item without end](search-chases-without-end.md)
+- [Searches were refused in the seconds after a bulk import](searches-refused-after-an-import.md)
 - [Shares of two backups passed as one](shares-of-two-backups-pass-as-one.md)
 - [With a low rate and large pieces, an empty server was never filled](slow-copies-never-end.md)
 - [A restore from snapshots lost items that were saved before any of them](snapshots-lose-movers.md)
+- [A restore that stalled before its last step ended a later restore](stalled-restore-ends-a-later-one.md)
 - [A loss of power during a start destroyed synced groups of the log](start-tears-synced-groups.md)
 - [A status timed out now and then while two of three servers were silent](status-met-silent-servers-twice.md)
+- [A search of a range that had stopped did not say why](stopped-range-gave-no-reason.md)
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
@@ -127,6 +162,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
 - [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)
 - [`upgrade` counted a report that was made before it was asked for](upgrade-counts-a-stale-report.md)
-- [`upgrade` goes on asking for a drain that has been done](upgrade-refuses-after-a-drain.md)
+- [`upgrade` went on asking for a drain that had been done](upgrade-refuses-after-a-drain.md)
+- [`vouch` ended the doubt about a decayed end of the log](vouch-ends-a-doubt.md)
 - [A `drain` that was still waiting undid `drain --cancel`](waiting-drain-undoes-its-cancel.md)
 - [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)

@@ -16,7 +16,8 @@ The machine saw no leap, and trusted bounds that were 20 s behind. With most ser
 
 A server always takes the others' upper bound if it is over a second later than its own. Deadlines count from that bound, so they can only be late.
 
-If all the surviving machines are paused together like this, nothing in reach knows the time. That is the case of most clocks being wrong.
+**Open:** if all the surviving machines are paused together like this, nothing in reach knows the time, though they are a minority. They see what they would without a pause, so the only cure
+is to refuse every write with a time to live while most servers are out.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## Test
 
-`WallClockTest.deadlinesCountFromTheLatestTimeThatAnyServerHasKeptWhileMostAreOut`.
+`WallClockTest.deadlinesCountFromTheLatestTimeThatAnyServerHasKeptWhileMostAreOut`. `ZoneOutageScenarioTest` has the pause of one survivor, and that of all as an expected failure.

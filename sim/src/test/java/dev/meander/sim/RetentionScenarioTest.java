@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RetentionScenarioTest {
-    private final Stage stage = new Stage(1, 3, Map.of("notes.retention-ms", "3000"));
+    private Stage stage = new Stage(1, 3, Map.of("notes.retention-ms", "3000"));
 
     @Test
     void aHigherSettingTakesEffectOnceNotesHaveBeenKeptForThatLong() {
@@ -55,6 +55,14 @@ class RetentionScenarioTest {
         stage.world.runFor(10 * SECONDS);
         assertThat(retentions()).containsOnly(3000);
         stage.finish();
+    }
+
+    @Test
+    void aLowerSettingWaitsForTheUpgrade() {
+        stage = Stage.atVersion(1, 1, 3, Map.of("notes.retention-ms", "3000"));
+        restartWith(1000);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(retentions()).containsOnly(3000);
     }
 
     /** A client of 0.3.0 knows only the retention in its map, and takes a floor of 0 for a replica that is behind. */

@@ -10,6 +10,7 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,42 @@ class ZoneOutageScenarioTest {
         // Late by up to a tenth of the outage.
         stage.world.runFor((1 + 5 + 14) * SECONDS);
         assertThat(count(stage)).isZero();
+    }
+
+    @Test
+    void noItemExpiresEarlyIfOneSurvivorIsPausedWithItsClocks() {
+        assertThat(leftAfterAPause(1)).isEqualTo(ITEMS);
+    }
+
+    @Test
+    void norIfAllAre() {
+        int left = leftAfterAPause(2);
+        KnownIssue.shows("items left", () -> assertThat(left).as("items left").isEqualTo(ITEMS));
+    }
+
+    /** Of items that are put after the pause, with ten seconds still to live once the zone is back. */
+    private static int leftAfterAPause(int paused) {
+        Stage stage = Stage.inZones(1, "aaabc");
+        stage.populate(1);
+        List<Runnable> returns = stage.cluster.machines.subList(0, 3).stream()
+                .map(Machine::pause)
+                .toList();
+        stage.world.runFor(10 * SECONDS);
+        stage.lead(Key.CONTROL, stage.cluster.machines.getLast());
+        List<Runnable> resumes = stage.cluster.machines.subList(3, 3 + paused).stream()
+                .map(machine -> machine.computer.suspend())
+                .toList();
+        stage.world.runFor(30 * SECONDS);
+        resumes.forEach(Runnable::run);
+        stage.world.runFor(8 * SECONDS);
+        for (int number = 0; number < ITEMS; number++) {
+            Details details = new Details(null, Map.of(), 40_000, List.of());
+            Edit edit = new Edit(bike(number), stage.town.place(), 0, Condition.NONE, details);
+            assertThat(stage.client.writeNow(edit).error()).isNull();
+        }
+        returns.forEach(Runnable::run);
+        stage.world.runFor(29 * SECONDS);
+        return count(stage);
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spares {
     /** What one takes in memory beyond its encoded size. */
-    private static final int ITEM_BYTES = 300;
+    private static final long ITEM_BYTES = 300;
 
     private final Map<ByteString, Change> byName = new HashMap<>();
     private final SpanSet badBlocks = new SpanSet();
