@@ -16,6 +16,9 @@ The machine saw no leap, and trusted bounds that were 20 s behind. With most ser
 
 A server always takes the others' upper bound if it is over a second later than its own. Deadlines count from that bound, so they can only be late.
 
+The next tester found the twin within five minutes: one of three servers dead, and another paused. Most servers report then, so no kept time was sent, and the bounds were too wide to contradict anything.
+The kept times now also go out whenever the wall clocks leave over 2 s in doubt. Taking the wide bounds' own upper end would have let one wrong wall clock stretch every deadline.
+
 **Open:** if all the surviving machines are paused together like this, nothing in reach knows the time, though they are a minority. They see what they would without a pause, so the only cure
 is to refuse every write with a time to live while most servers are out.
 

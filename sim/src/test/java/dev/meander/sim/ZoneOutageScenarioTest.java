@@ -52,25 +52,32 @@ class ZoneOutageScenarioTest {
 
     @Test
     void noItemExpiresEarlyIfOneSurvivorIsPausedWithItsClocks() {
-        assertThat(leftAfterAPause(1)).isEqualTo(ITEMS);
+        assertThat(leftAfterAPause("aaabc", 1)).isEqualTo(ITEMS);
+    }
+
+    /** Most servers report, but their wall clocks disagree. */
+    @Test
+    void norIfOneOfThreeIsOutAndAnotherIsPaused() {
+        assertThat(leftAfterAPause("abc", 1)).isEqualTo(ITEMS);
     }
 
     @Test
     void norIfAllAre() {
-        int left = leftAfterAPause(2);
+        int left = leftAfterAPause("aaabc", 2);
         KnownIssue.shows("items left", () -> assertThat(left).as("items left").isEqualTo(ITEMS));
     }
 
     /** Of items that are put after the pause, with ten seconds still to live once the zone is back. */
-    private static int leftAfterAPause(int paused) {
-        Stage stage = Stage.inZones(1, "aaabc");
+    private static int leftAfterAPause(String zones, int paused) {
+        Stage stage = Stage.inZones(1, zones);
+        int out = zones.length() - 2;
         stage.populate(1);
-        List<Runnable> returns = stage.cluster.machines.subList(0, 3).stream()
+        List<Runnable> returns = stage.cluster.machines.subList(0, out).stream()
                 .map(Machine::pause)
                 .toList();
         stage.world.runFor(10 * SECONDS);
         stage.lead(Key.CONTROL, stage.cluster.machines.getLast());
-        List<Runnable> resumes = stage.cluster.machines.subList(3, 3 + paused).stream()
+        List<Runnable> resumes = stage.cluster.machines.subList(out, out + paused).stream()
                 .map(machine -> machine.computer.suspend())
                 .toList();
         stage.world.runFor(30 * SECONDS);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WallClock {
     /** How far from the truth most servers' wall clocks may be. */
-    private static final long TOLERANCE_MILLIS = 2000;
+    public static final long TOLERANCE_MILLIS = 2000;
 
     /** How far the rates of two monotonic clocks may differ. */
     private static final double DRIFT = 1.05;

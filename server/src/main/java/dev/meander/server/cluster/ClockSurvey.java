@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.WallClock;
 import dev.meander.server.base.WallClock.Bounds;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Report;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * same way, and show {@link Leaps}.
  *
  * <p>While most servers are silent, as when a large zone is out, the others' wall clocks prove nothing. A server that
- * restarts then is given the time that the others have kept.
+ * restarts then is given the time that the others have kept. So it is while those that report disagree, since a
+ * machine that was paused with its clocks would find nothing to contradict it.
  */
 final class ClockSurvey {
     /** Sorting a thousand readings for each of a thousand reports would be felt. */
@@ -136,8 +138,11 @@ final class ClockSurvey {
                 .filter(node -> readings.containsKey(node)
                         && nowNanos - readings.get(node).nanos() < silence)
                 .toList();
-        keptByFew = reporting.size() > mayBeWrong(servers) ? null : keptByAll(reporting, nowNanos);
         Bounds wall = most(readings, servers, nowNanos);
+        boolean settled = reporting.size() > mayBeWrong(servers)
+                && wall != null
+                && wall.latest() - wall.earliest() <= WallClock.TOLERANCE_MILLIS;
+        keptByFew = settled ? null : keptByAll(reporting, nowNanos);
         if (wall == null) {
             return null;
         }
