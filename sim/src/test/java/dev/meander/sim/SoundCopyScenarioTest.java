@@ -118,6 +118,17 @@ class SoundCopyScenarioTest {
         KnownIssue.shows("items lost", () -> assertThat(gone).as("items lost").isZero());
     }
 
+    @Test
+    void itDoesSoBesideABadBlockInItsHomeToo() {
+        moveIntoTheBlock();
+        damaged.drive.damage(Span.HOMES);
+
+        recover();
+
+        List<Hit> found = at(PARIS);
+        KnownIssue.shows("items left", () -> assertThat(found).as("items left").isNotEmpty());
+    }
+
     /** With the homes lost, only the note of its move is left of it, so it looks harmed. */
     @Test
     void anItemThatMovedAndWasDroppedDoesNotComeBackFromTheSoundCopy() {
