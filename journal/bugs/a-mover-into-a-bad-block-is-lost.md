@@ -19,7 +19,7 @@ Lending them outright would bring back deleted items whose home lags as well. Ke
 
 The first fix gave a spare to any item that looked harmed. A model trying to break it brought back 660 dropped items, of which only the note of a move was left. An older test showed that a folder from before
 an earlier recovery gave deleted values. A spare is now used only if the item's home has it in a bad block, and only copies from after the last recovery give any.
-So an item whose home has a bad block too is still lost, and listed only while a note of it is left. Using a spare there too, unless the best copy's floor or the home's readable rows deny it, is left to try.
+So an item whose home has a bad block too is still lost, and listed only while a note of it is left: two testers showed that on real processes. Using a spare there too, unless the best copy's floor or the home's readable rows deny it, is left to try.
 
 The spares are in the command's memory, up to a quarter of a pass. They were first counted by their encoded size, and 450,000 tiny ones ran a small heap out of memory (`SparesTest`). What does not fit, or is needed after an interruption, is still listed as lost.
 

@@ -21,6 +21,7 @@ The kept times now also go out whenever the wall clocks leave over 2 s in doubt.
 
 **Open:** if all the surviving machines are paused together like this, nothing in reach knows the time, though they are a minority. They see what they would without a pause, so the only cure
 is to refuse every write with a time to live while most servers are out.
+Also open: puts in the seconds after one machine wakes, before its first report is answered. A tester lost 83 to 87 of 220 items early so. Left to try: a home counts a deadline only from a time that was confirmed since it took the lead.
 
 ## Cost
 

@@ -52,23 +52,29 @@ class ZoneOutageScenarioTest {
 
     @Test
     void noItemExpiresEarlyIfOneSurvivorIsPausedWithItsClocks() {
-        assertThat(leftAfterAPause("aaabc", 1)).isEqualTo(ITEMS);
+        assertThat(leftAfterAPause("aaabc", 1, 8)).isEqualTo(ITEMS);
     }
 
     /** Most servers report, but their wall clocks disagree. */
     @Test
     void norIfOneOfThreeIsOutAndAnotherIsPaused() {
-        assertThat(leftAfterAPause("abc", 1)).isEqualTo(ITEMS);
+        assertThat(leftAfterAPause("abc", 1, 8)).isEqualTo(ITEMS);
+    }
+
+    @Test
+    void norIfTheyArePutAsItWakes() {
+        int left = leftAfterAPause("aaabc", 1, 1);
+        KnownIssue.shows("items left", () -> assertThat(left).as("items left").isEqualTo(ITEMS));
     }
 
     @Test
     void norIfAllAre() {
-        int left = leftAfterAPause("aaabc", 2);
+        int left = leftAfterAPause("aaabc", 2, 8);
         KnownIssue.shows("items left", () -> assertThat(left).as("items left").isEqualTo(ITEMS));
     }
 
     /** Of items that are put after the pause, with ten seconds still to live once the zone is back. */
-    private static int leftAfterAPause(String zones, int paused) {
+    private static int leftAfterAPause(String zones, int paused, int secondsAwake) {
         Stage stage = Stage.inZones(1, zones);
         int out = zones.length() - 2;
         stage.populate(1);
@@ -82,7 +88,7 @@ class ZoneOutageScenarioTest {
                 .toList();
         stage.world.runFor(30 * SECONDS);
         resumes.forEach(Runnable::run);
-        stage.world.runFor(8 * SECONDS);
+        stage.world.runFor(secondsAwake * SECONDS);
         for (int number = 0; number < ITEMS; number++) {
             Details details = new Details(null, Map.of(), 40_000, List.of());
             Edit edit = new Edit(bike(number), stage.town.place(), 0, Condition.NONE, details);
