@@ -12,3 +12,6 @@ A rescue keeps the first names that fit, and searches again for the others.
 **Cost.** More passes for long ids. A server still rebuilds a range in memory, outside `memory.mb`; nobody has run one out of memory that way.
 
 **Test.** `RecoveryFaultsScenarioTest.longIdsAreComparedInMorePasses`.
+
+**It came back once,** in a later run of the same script on a busy machine. A histogram of the heap showed why it had only just fitted: each name was a slice of the page that it came in,
+so a pass that shrank freed nothing. `Pass` now copies the name (`PassTest`).

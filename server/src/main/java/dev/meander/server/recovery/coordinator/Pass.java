@@ -33,7 +33,9 @@ final class Pass {
         if (!homes.contains(name.homeKey())) {
             return;
         }
-        items.computeIfAbsent(name, _ -> new ArrayList<>(2)).add(evidence);
+        // As it comes, its name keeps the whole page in memory, with the items that the pass later leaves out.
+        Evidence own = evidence.toBuilder().setName(name.toWire()).build();
+        items.computeIfAbsent(name, _ -> new ArrayList<>(2)).add(own);
         bytes += bytes(evidence);
         while (bytes > maxBytes && items.size() > 1 && width() > 1) {
             homes = new Span(homes.start(), new Key(homes.start().cell() + width() / 2, 0));
