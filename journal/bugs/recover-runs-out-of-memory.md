@@ -13,5 +13,5 @@ A rescue keeps the first names that fit, and searches again for the others.
 
 **Test.** `RecoveryFaultsScenarioTest.longIdsAreComparedInMorePasses`.
 
-**It came back once,** in a later run of the same script on a busy machine. A histogram of the heap showed why it had only just fitted: each name was a slice of the page that it came in,
-so a pass that shrank freed nothing. `Pass` now copies the name (`PassTest`).
+**It came back** with [the watch for a full disk](recover-waits-for-a-full-server.md), whose timer kept each call's reply for some seconds: every page of the last passes. The timer now lets go of it (`SessionTest`).
+The first guess, from a histogram of the heap, was that each name is a slice of its page, so that a pass which shrinks frees nothing. That is so, and `Pass` now copies the name (`PassTest`), but the script still failed.

@@ -28,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run's way to the servers: what it knows of them, and its calls. Futures complete on the loop. */
 final class Session {
@@ -112,14 +114,18 @@ final class Session {
             reply.complete(message);
         });
         if (timeoutNanos > SLOW_NANOS) {
-            watchForRoom(address, reply);
+            // The timer must not keep the reply, which may be a large page.
+            AtomicReference<@Nullable CompletableFuture<Message>> open = new AtomicReference<>(reply);
+            var _ = reply.whenComplete((_, _) -> open.set(null));
+            watchForRoom(address, open);
         }
         return reply;
     }
 
-    private void watchForRoom(String address, CompletableFuture<Message> awaited) {
+    private void watchForRoom(String address, AtomicReference<@Nullable CompletableFuture<Message>> open) {
         var _ = sleep(SLOW_NANOS).thenRun(() -> {
-            if (awaited.isDone()) {
+            CompletableFuture<Message> awaited = open.get();
+            if (awaited == null) {
                 return;
             }
             RecoveryRequest.Builder request =
@@ -132,7 +138,7 @@ final class Session {
                             "the disk of " + survey.getSelf().getName()
                                     + " is too full for it to take part. Free some space there, and run this again"));
                 } else {
-                    watchForRoom(address, awaited);
+                    watchForRoom(address, open);
                 }
             });
         });
