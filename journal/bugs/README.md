@@ -22,6 +22,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A voter that missed a split waits for the neighbour](a-missed-split-waits-for-the-neighbour.md)
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
+- [A new cluster refuses writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
