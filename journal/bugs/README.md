@@ -5,6 +5,7 @@ labelled them all. Those that are still open are among the README's [known issue
 
 - [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
 - [`cancelDrain` returned before the cancel was committed](a-cancel-returned-before-its-commit.md)
+- [A search that chased an item contacted a server outside its covering](a-chase-contacts-a-stranger.md)
 - [A gateway never found the servers that had joined since its last poll](a-client-missed-new-servers.md)
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
