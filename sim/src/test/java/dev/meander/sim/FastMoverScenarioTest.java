@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Search;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Details;
@@ -12,6 +13,7 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
@@ -96,6 +98,40 @@ class FastMoverScenarioTest {
         end();
     }
 
+    /** The server that is asked for an item also holds the ground, outside the circle, to which it has gone on. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aChaseContactsNoServerOfTheGroundOutside(int shared) {
+        stage = new Stage(1, 5, Map.of("merge.after-ms", "600000"));
+        Key border = new Key(Math.max(WEST.cell(), EAST.cell()) - (1L << 26), 0);
+        stage.split(border);
+        List<Machine> all = stage.cluster.running();
+        Key west = Stage.key(bike(0), WEST);
+        stage.place(west, all.subList(0, 3));
+        stage.place(Stage.key(bike(0), EAST), List.of(all.get(shared), all.get(3), all.get(4)));
+        for (int i = 0; i < RESTING + BIKES; i++) {
+            stage.put(bike(i), new Point(WEST.lat() + i * 1e-6, WEST.lon()));
+        }
+        far = stage.cluster.addClient(options -> options.withPageBytes(60));
+        stage.cluster.network.lag(far.computer, LAG);
+        for (int i = 0; i < BIKES; i++) {
+            patch(bike(i), i, 4);
+        }
+
+        int chases = 0;
+        for (int i = 0; i < 12; i++) {
+            var answer = far.client.search(Search.circle(WEST.lat(), WEST.lon(), 20));
+            stage.cluster.await("the answer", 10, answer::isDone);
+            chases += answer.join().explain().chases();
+            assertThat(answer.join().explain().servers())
+                    .isSubsetOf(stage.cluster.holders(stage.cluster.rangeOf(west)).stream()
+                            .map(machine -> machine.host().self().getName())
+                            .toList());
+        }
+        assertThat(chases).isPositive();
+        end();
+    }
+
     private void begin(int servers) {
         stage = new Stage(1, servers, Map.of());
         if (servers > 3) {
@@ -121,19 +157,20 @@ class FastMoverScenarioTest {
             far.readNow(Question.get(bike(i)));
         }
         for (int i = 0; i < BIKES; i++) {
-            patch(bike(i), i);
+            patch(bike(i), i, 2);
         }
         stage.world.runFor(SECONDS);
     }
 
-    private void patch(Name name, int step) {
-        Point side = step % 2 == 0 ? EAST : WEST;
+    /** Goes east once in every {@code period} steps. */
+    private void patch(Name name, int step, int period) {
+        Point side = step % period == 0 ? EAST : WEST;
         int row = step / 64;
         Point place = new Point(side.lat() + row * 2e-7, side.lon() + step % 64 * 2e-7);
         stage.client.write(List.of(new Edit(name, place, 0, Change.Condition.NONE, MOVE)), outcomes -> {
             assertThat(outcomes.getFirst().error()).isNull();
             if (moving) {
-                stage.world.after(20 * MILLIS, () -> patch(name, step + 1));
+                stage.world.after(20 * MILLIS, () -> patch(name, step + 1, period));
             }
         });
     }

@@ -8,20 +8,25 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Note;
 import dev.meander.wire.Place;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the keys of one fetch, and follows the items that have left them as far as this server's leased ranges reach.
  * In each range it goes straight to an item's last note, so neither the fetch's work nor its caller's round trips grow
- * with the number of moves.
+ * with the number of moves. The caller pings a second replica of each range that is read, so a trail is not followed into
+ * a range with a server that holds none of the keys asked for.
  */
 final class Pursuit {
     /** An item that has left the key asked for. */
@@ -50,6 +55,9 @@ final class Pursuit {
 
     /** Made for all places when the first is found empty. */
     private @Nullable Map<Place, Trail> trails;
+
+    /** The servers that hold the places. Filled as the trails are made. */
+    private final Set<Long> holders = new HashSet<>();
 
     Pursuit(Replicas replicas, HeldRanges ranges, List<Place> places) {
         this.replicas = replicas;
@@ -82,6 +90,11 @@ final class Pursuit {
     private Map<Place, Trail> trails() {
         if (trails == null) {
             trails = new HashMap<>();
+            places.stream()
+                    .map(place -> leased(ItemName.of(place.getName()), place.getCell()))
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .forEach(replica -> holders.addAll(RangeMerge.nodes(replica.descriptor())));
             Map<GroundState, List<Trail>> open = new LinkedHashMap<>();
             for (Place place : places) {
                 Trail trail = new Trail(place);
@@ -121,7 +134,10 @@ final class Pursuit {
     /** Ends the trail at its item, or adds it to those that are open. It is lost where a read would have to wait. */
     private void look(Trail trail, Map<GroundState, List<Trail>> open) {
         Replica replica = leased(trail.name, trail.cell);
-        GroundState state = replica == null ? null : ranges.hold(replica);
+        if (replica == null || !holders.containsAll(RangeMerge.nodes(replica.descriptor()))) {
+            return;
+        }
+        GroundState state = ranges.hold(replica);
         if (state == null || state.partAt(trail.name.groundKey(trail.cell)).index() == null) {
             return;
         }
