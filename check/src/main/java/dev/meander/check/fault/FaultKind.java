@@ -35,6 +35,7 @@ public enum FaultKind {
     ADD_DRAIN,
     TOO_MUCH_DATA,
     DEAF_CALLERS,
+    STRAY,
     CALM,
     CLOSE_SNAPSHOTS,
     STOPPED_CLOCK,

@@ -134,6 +134,7 @@ public final class Nemesis {
             case ADD_DRAIN -> addAndDrain();
             case TOO_MUCH_DATA -> burdens.tooMuchData(one);
             case DEAF_CALLERS -> burdens.deafCallers();
+            case STRAY -> new Strays(rig, recorder).takeAddressOf(one, random);
             case CALM -> {
                 calm(12_000, 15_000);
                 yield "for items to expire";

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The check's own cluster, behind proxies, and what can be done to its processes. */
@@ -31,6 +32,7 @@ public final class Rig implements AutoCloseable {
     private static final int PROXY_PORTS = 100;
 
     private static final int SPARE_PORTS = 190;
+    private static final int STRAY_PORTS = 195;
 
     public final LocalCluster cluster;
     private final List<LocalCluster> clusters = new CopyOnWriteArrayList<>();
@@ -148,12 +150,31 @@ public final class Rig implements AutoCloseable {
 
     /** A second cluster, of one server, to which no fault is done. */
     LocalCluster startSpare() {
-        LocalCluster spare = LocalCluster.create(
-                cluster.dir().resolveSibling("spare"), 1, port == 0 ? 0 : port + SPARE_PORTS, Map.of(), false);
-        clusters.add(spare);
-        spare.jvmFlags(HEAP);
+        LocalCluster spare = createOther("spare", SPARE_PORTS);
         spare.start();
         return spare;
+    }
+
+    /** While this runs, an empty cluster of one server has the address of a server that is down. */
+    void withStrayAt(String server, Consumer<LocalCluster> action) {
+        LocalCluster stray = createOther("stray", STRAY_PORTS);
+        String name = stray.names().getFirst();
+        stray.advertise(name, cluster.addresses().get(cluster.names().indexOf(server)));
+        switchboard.divert(server, stray.listenAddress(name));
+        stray.start();
+        action.accept(stray);
+        stray.kill();
+        clusters.remove(stray);
+        Folders.delete(stray.dir());
+        switchboard.divert(server, cluster.listenAddress(server));
+    }
+
+    private LocalCluster createOther(String folder, int ports) {
+        LocalCluster other = LocalCluster.create(
+                cluster.dir().resolveSibling(folder), 1, port == 0 ? 0 : port + ports, Map.of(), false);
+        clusters.add(other);
+        other.jvmFlags(HEAP);
+        return other;
     }
 
     void freeze(List<String> victims) {

@@ -1,5 +1,7 @@
 package dev.meander.check.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import dev.meander.check.fault.Sockets.Ports;
 import dev.meander.check.history.Event.BrokenLink;
@@ -34,6 +36,7 @@ final class Switchboard implements AutoCloseable {
 
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
     private final Set<Line> lines = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> targets = new ConcurrentHashMap<>();
     private volatile @Nullable Cut cut;
 
     /** Reading {@code /proc} would hold a carrier of virtual threads, and many new lines at once would stall the load. */
@@ -45,12 +48,17 @@ final class Switchboard implements AutoCloseable {
         try {
             ServerSocket listener = new ServerSocket(port, 200, LOOPBACK);
             listeners.add(listener);
-            int target = HostAndPort.fromString(address).getPort();
-            Thread.startVirtualThread(() -> accept(listener, server, target));
+            divert(server, address);
+            Thread.startVirtualThread(() -> accept(listener, server));
             return LOOPBACK.getHostAddress() + ":" + listener.getLocalPort();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot listen on port " + port, e);
         }
+    }
+
+    /** New connections to the server's proxy go to this address. */
+    void divert(String server, String address) {
+        targets.put(server, HostAndPort.fromString(address).getPort());
     }
 
     /** From its return, nothing passes from one party to another if the test holds for them, in that order. */
@@ -75,12 +83,12 @@ final class Switchboard implements AutoCloseable {
         cut = null;
     }
 
-    private void accept(ServerSocket listener, String server, int target) {
+    private void accept(ServerSocket listener, String server) {
         try {
             while (true) {
                 Line line = new Line(listener.accept(), server);
                 lines.add(line);
-                Thread.startVirtualThread(() -> line.run(target));
+                Thread.startVirtualThread(() -> line.run(requireNonNull(targets.get(server))));
             }
         } catch (IOException e) {
             if (!listener.isClosed()) {
