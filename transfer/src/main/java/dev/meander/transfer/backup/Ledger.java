@@ -149,7 +149,8 @@ final class Ledger {
 
     private static MeanderException notEmpty(long items) {
         return conflict("the cluster has " + items + (items == 1 ? " item" : " items")
-                + ", and a restore needs an empty one. Nothing was written");
+                + ", and a restore needs an empty one. Nothing was written, and no restore is left to resume:"
+                + " one that was interrupted in its last step is complete");
     }
 
     private static MeanderException conflict(String why) {
