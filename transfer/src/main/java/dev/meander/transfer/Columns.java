@@ -88,10 +88,20 @@ final class Columns {
         }
     }
 
-    /** Whether the cells are a header too, and have one of these fields in another column. */
-    boolean isContradictedBy(List<String> cells) {
+    /**
+     * Whether the cells are a header too, and have one of these fields in another column, or another name for one of the
+     * {@link #rest}.
+     *
+     * @param headed whether these names are from a header
+     */
+    boolean isContradictedBy(List<String> cells, boolean headed) {
         if (hasPosition(cells) || score(cells, Map.of()) < 3) {
             return false;
+        }
+        for (int column : rest) {
+            if (headed && column < cells.size() && named(names.get(column), List.of(cells.get(column))).length == 0) {
+                return true;
+            }
         }
         return positions.entrySet().stream()
                 .anyMatch(field -> count(cells, Map.of(), field.getKey())

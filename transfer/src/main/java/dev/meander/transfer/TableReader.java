@@ -43,7 +43,7 @@ final class TableReader {
                 if (line == header.line() && header.present()) {
                     continue;
                 }
-                if (line > header.line() && columns.isContradictedBy(cells)) {
+                if (line > header.line() && columns.isContradictedBy(cells, header.present())) {
                     throw new BadFileException(
                             "line " + line + " is another header, with other columns; import each table by itself");
                 }

@@ -207,6 +207,16 @@ class ExactImportTest {
     }
 
     @Test
+    void soDoesOneThatOnlyChangesOtherColumns() {
+        assertThatThrownBy(() -> read("a.csv", "id,lat,lon,price,age\na,1,2,5,70\nid,lat,lon,age,price\nb,3,4,70,5\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("line 3 is another header");
+        assertThat(read("a.csv", "id,lat,lon,age\na,1,2,5\nID,Lat,Lon, Age\nb,3,4,6\n")
+                        .items())
+                .hasSize(2);
+    }
+
+    @Test
     void radiansAreNotTakenForDegrees() {
         assertThatThrownBy(() -> read("a.csv", "id,Latitude (rad),Longitude [radians]\na,0.9,0.2\n"))
                 .isInstanceOf(BadFileException.class)
