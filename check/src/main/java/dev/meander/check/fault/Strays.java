@@ -11,10 +11,12 @@ import dev.meander.launch.LocalCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Another cluster answers at one of this cluster's addresses, as when an address is given out again. */
 final class Strays {
+    /** Each asks the addresses in an order of its own. */
+    private static final int NEW_CLIENTS = 12;
+
     private final Rig rig;
     private final Recorder recorder;
 
@@ -29,11 +31,10 @@ final class Strays {
         rig.withStrayAt(server, stray -> {
             rig.kill(gateway);
             rig.start(gateway);
-            List<String> strayFirst = Stream.concat(stray.addresses().stream(), rig.cluster.addresses().stream())
-                    .distinct()
-                    .toList();
-            Map<String, Long> seen = layers(ClientOptions.of(strayFirst));
-            recorder.expect(EXACT, "a new client passed over another cluster", !seen.isEmpty(), "at " + server);
+            for (int i = 0; i < NEW_CLIENTS; i++) {
+                Map<String, Long> seen = layers(ClientOptions.of(rig.cluster.addresses()));
+                recorder.expect(EXACT, "a new client passed over another cluster", !seen.isEmpty(), "at " + server);
+            }
             Tasks.sleep(random, 2000, 5000);
             Map<String, Long> taken = layers(stray.clientOptions());
             recorder.expect(DURABLE, "another cluster was sent no write", taken.isEmpty(), taken + " at " + server);
