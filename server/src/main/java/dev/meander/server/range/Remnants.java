@@ -225,6 +225,11 @@ public final class Remnants {
             }
 
             @Override
+            public boolean isFull() {
+                return reader.isFull();
+            }
+
+            @Override
             public boolean salvages() {
                 return true;
             }

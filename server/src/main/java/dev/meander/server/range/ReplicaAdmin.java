@@ -7,7 +7,6 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.lease.MembershipLease;
-import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
@@ -82,6 +81,15 @@ public final class ReplicaAdmin {
         persistence.read(replica, reader, read -> done.run(), damaged);
     }
 
+    /** For a sealed replica that has been {@link #read}, and a reader that salvages. */
+    public void readAgain(Span span, Disk.RowReader reader, Runnable done) {
+        disk.read(span, reader, _ -> done.run(), done);
+    }
+
+    public Disk.Stage stage(Span span) {
+        return persistence.stage(span);
+    }
+
     /** See {@link Disk#waitsForRoom}. */
     public boolean waitsForRoom() {
         return disk.waitsForRoom();
@@ -114,8 +122,10 @@ public final class ReplicaAdmin {
     /**
      * Puts new ranges in the place of the sealed replicas of their keys, all in one checkpoint. False, with nothing
      * changed, if a replica that is not sealed is in the way.
+     *
+     * @param rows finished, one for each range; or none, if they start empty
      */
-    public boolean found(List<RangeDescriptor> ranges, List<RangeMeta> metas, Changes rows, Runnable saved) {
+    public boolean found(List<RangeDescriptor> ranges, List<RangeMeta> metas, List<Disk.Stage> rows, Runnable saved) {
         List<Replica> replaced = ranges.stream()
                 .flatMap(range -> table.overlapping(Wire.span(range)).stream())
                 .distinct()
@@ -125,14 +135,18 @@ public final class ReplicaAdmin {
         }
         replaced.forEach(lifecycle::shelve);
         ranges.forEach(range -> lifecycle.erase(Wire.span(range)));
-        persistence.changes().addAll(rows);
         for (int i = 0; i < ranges.size(); i++) {
             RangeDescriptor range = ranges.get(i);
             long self = Wire.replicaOn(range, services.node());
             checkArgument(self != 0, "range %s has no replica here", range.getId());
             lifecycle.create(Lifecycle.newborn(range, self), states.create(Wire.span(range), metas.get(i)), true);
         }
-        whenSaved(saved);
+        if (rows.isEmpty()) {
+            whenSaved(saved);
+        } else {
+            rows.stream().skip(1).forEach(stage -> stage.commitWith(persistence.changes()));
+            persistence.commit(rows.getFirst(), saved);
+        }
         return true;
     }
 }

@@ -53,6 +53,11 @@ final class LentRows {
             }
 
             @Override
+            public boolean isFull() {
+                return reader.isFull();
+            }
+
+            @Override
             public boolean salvages() {
                 return reader.salvages();
             }

@@ -1,14 +1,16 @@
 package dev.meander.server.recovery;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
-import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
-import dev.meander.server.ground.GroundState;
+import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
@@ -19,192 +21,264 @@ import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the first state of new ranges from one copy: loads its rows, applies its {@link Tail}, and cuts out the wanted
- * spans. It works in memory and changes nothing on any disk.
+ * The first state of new ranges, made from one copy: its rows with its {@link Tail} applied, cut at the wanted spans. It
+ * changes nothing on any disk.
+ *
+ * <p>A range need not fit in memory. A first read takes only the rows that the tail may change by name: the notes, the
+ * items that it names, and the names of the {@link KeptRows}. All others are read again a page at a time.
  */
 final class Rebuild {
-    /**
-     * @param metas of the wanted spans, in their order
-     * @param rows of those spans, and of no other keys
-     * @param floor up to which it has every version that reached it and stayed: the stored floor, or 0 beside a bad block.
-     *     The log may raise it by entries that were never committed.
-     */
-    record Result(List<RangeMeta> metas, Changes rows, long floor) {}
+    private static final int PAGE_BYTES = 2 << 20;
+
+    /** What a {@link RowTable} takes for each. */
+    private static final int ROW_BYTES = 128;
+
+    /** Stands for the stored value of a kept row. */
+    private static final byte[] AS_STORED = {};
 
     private final RangeState.Factory factory;
     private final Shelf shelf;
     private final LentRows lent;
     private final Consumer<String> failed;
-    /** By the key at which each starts. */
-    private final TreeMap<Key, RangeState> states = new TreeMap<>();
+    private final Tail tail;
+    private final List<ReplicaRecord> records;
+    private final List<Span> wanted;
+    private final Set<ByteString> named;
+    private final boolean drops;
+    private final SpanSet badBlocks = new SpanSet();
 
-    private final Changes changes = new Changes();
-    private final StepReplay replay = new StepReplay();
+    /** What the first read has taken: before the tail if that drops a layer, and otherwise after it. */
+    private final RowTable held = new RowTable();
+
+    /** After the tail, as the held rows alone leave them. */
+    private List<RangeMeta> metas = List.of();
+
+    /** The other items that each drop in the tail has cleared from the home that reports them, by the drop's id. */
+    private final Multiset<Long> cleared = HashMultiset.create();
+
     private long floor = Long.MAX_VALUE;
 
-    Rebuild(RangeState.Factory factory, Shelf shelf, LentRows lent, Consumer<String> failed) {
+    /** Each wanted span must lie in one of the copy's parts. */
+    Rebuild(
+            RangeState.Factory factory,
+            Shelf shelf,
+            ReplicaRecord copy,
+            List<Span> wanted,
+            LentRows lent,
+            Consumer<String> failed) {
         this.factory = factory;
         this.shelf = shelf;
+        this.wanted = wanted;
         this.lent = lent;
         this.failed = failed;
+        this.tail = new Tail(copy, shelf::record);
+        this.records = ImmutableList.<ReplicaRecord>builder()
+                .add(copy)
+                .addAll(tail.absorbed())
+                .build();
+        this.named = tail.names();
+        this.drops = tail.commands().stream().anyMatch(Command::hasDrop);
+        records.forEach(record -> record.getMeta().getPendingList().forEach(change -> named.add(change.getName())));
     }
 
-    /** Each wanted span must lie in one of the copy's parts. */
-    void run(ReplicaRecord copy, List<Span> wanted, Consumer<Result> done) {
-        Tail tail = new Tail(copy, shelf::record);
+    /** Before anything else. */
+    void open(Consumer<Rebuild> opened) {
         List<Span> parts = tail.parts().stream().map(Wire::span).toList();
         if (!wanted.stream()
                 .allMatch(span ->
                         parts.stream().anyMatch(part -> part.intersect(span).equals(span)))) {
-            failed.accept("the copy of range " + copy.getRange().getId() + " no longer has those keys");
+            fail(records.getFirst(), "no longer has those keys");
             return;
         }
-        load(Iterables.concat(List.of(copy), tail.absorbed()).iterator(), () -> {
-            tail.commands().forEach(command -> apply(Wire.span(copy.getRange()).start(), command));
-            states.values().forEach(replay::noteDoubts);
-            for (Span span : wanted) {
-                cut(span.start());
-                if (parts.stream().anyMatch(part -> part.contains(span.end()))) {
-                    cut(span.end());
-                }
-            }
-            states.values().forEach(state -> state.save(changes));
-            done.accept(new Result(
-                    wanted.stream().map(span -> at(span.start()).meta()).toList(), within(new SpanSet(wanted)), floor));
+        load(records.iterator(), () -> {
+            metas = replayOn(drops ? held.copyOf(Span.ALL) : held);
+            opened.accept(this);
         });
     }
 
-    private void load(Iterator<ReplicaRecord> records, Runnable loaded) {
-        if (!records.hasNext()) {
+    /** Of the wanted span with this index, once all have been read. Its counts of items mean nothing. */
+    RangeMeta.Builder meta(int index) {
+        RangeMeta.Builder meta = metas.get(index).toBuilder();
+        if (index == 0) {
+            meta.getCutsBuilderList()
+                    .forEach(cut -> cut.setDeleted(
+                            cut.getDeleted() + cleared.count(cut.getDrop().getId())));
+        }
+        return meta;
+    }
+
+    /**
+     * Up to this it has every version that reached it and stayed: the stored floor, or 0 beside a bad block. The log may
+     * raise it by entries that were never committed.
+     */
+    long floor() {
+        return floor;
+    }
+
+    /** Gives the reader the rows of a wanted span, until a page has ended and {@code enough} holds. */
+    void read(Span span, Disk.RowReader reader, BooleanSupplier enough, Runnable done) {
+        if (span.isEmpty() || enough.getAsBoolean()) {
+            done.run();
+            return;
+        }
+        page(span, (rows, rest) -> {
+            rows.passAll(reader);
+            read(rest, reader, enough, done);
+        });
+    }
+
+    /** Gives the first rows of these wanted keys, and the keys that are left. */
+    void page(Span keys, BiConsumer<RowTable, Span> done) {
+        ReplicaRecord record = records.stream()
+                .filter(each -> Wire.span(each.getRange()).contains(keys.start()))
+                .findFirst()
+                .orElseThrow();
+        Span stored = Wire.span(record.getRange()).intersect(keys);
+        Page page = new Page(stored.end());
+        Runnable read = () -> {
+            Span span = new Span(keys.start(), page.end);
+            if (page.skipped.stream()
+                    .filter(span::overlaps)
+                    .map(span::intersect)
+                    .allMatch(badBlocks::covers)) {
+                done.accept(page.rebuilt(span), new Span(page.end, keys.end()));
+            } else {
+                fail(record, "has a new bad block");
+            }
+        };
+        shelf.readAgain(record, stored, lent.mergedInto(page, stored), read, failed);
+    }
+
+    private void load(Iterator<ReplicaRecord> left, Runnable loaded) {
+        if (!left.hasNext()) {
             loaded.run();
             return;
         }
-        ReplicaRecord record = records.next();
+        ReplicaRecord record = left.next();
         Span span = Wire.span(record.getRange());
-        RangeState state = factory.create(span, record.getMeta());
-        RangeState.Loader loader = state.loader();
-        Changes rows = new Changes();
-        List<Span> skipped = new ArrayList<>();
         KeptRows.Orphans orphans = new KeptRows.Orphans();
-        boolean ground = RangeKind.of(span.start()) == RangeKind.GROUND;
-        Disk.RowReader both = new Disk.RowReader() {
+        Salvage first = new Salvage() {
             @Override
             public void row(Key key, byte[] name, byte[] value) {
-                rows.putRow(key, name, value);
-                loader.row(key, name, value);
-                if (ground) {
+                if (isKept(key, name)) {
+                    held.putRow(key, name, AS_STORED);
+                } else if (isHeld(key, name)) {
+                    held.putRow(key, name, value);
+                }
+                if (Span.GROUND.contains(key)) {
                     orphans.row(key, name, value);
                 }
             }
-
-            @Override
-            public void end() {
-                loader.end();
-            }
-
-            @Override
-            public boolean salvages() {
-                return true;
-            }
-
-            @Override
-            public void skipped(Span keys) {
-                skipped.add(keys);
-            }
         };
         Runnable read = () -> {
-            if (RangeKind.of(span.start()) == RangeKind.HOME && skipped.stream().anyMatch(span::overlaps)) {
+            if (Span.HOMES.contains(span.start()) && first.skipped.stream().anyMatch(span::overlaps)) {
                 // Its missing rows would pass for deletes. The next survey finds the damage, and does without this
                 // copy.
-                failed.accept("the copy of range " + record.getRange().getId() + " has a new bad block");
+                fail(record, "has a new bad block");
                 return;
             }
-            skipped.forEach(replay::addBadBlock);
-            floor = Math.min(floor, skipped.isEmpty() ? record.getMeta().getFloor() : 0);
-            loader.install();
-            orphans.delete(rows);
-            changes.addAll(rows);
-            states.put(span.start(), state);
-            load(records, loaded);
+            first.skipped.forEach(badBlocks::add);
+            floor = Math.min(floor, first.skipped.isEmpty() ? record.getMeta().getFloor() : 0);
+            Changes deletions = new Changes();
+            orphans.delete(deletions);
+            deletions.replay(held);
+            load(left, loaded);
         };
-        shelf.read(record, lent.mergedInto(both, span), read, failed);
+        shelf.read(record, lent.mergedInto(first, span), read, failed);
     }
 
-    private void apply(Key start, Command command) {
-        if (command.hasSplit()) {
-            command.getSplit()
-                    .getPartsList()
-                    .forEach(part -> cut(Wire.span(part).start()));
-        } else if (command.hasMerge()) {
-            RangeState left = at(start);
-            RangeState right = requireNonNull(states.remove(states.higherKey(start)));
-            left.save(changes);
-            right.save(changes);
-            RangeState merged =
-                    factory.create(Wire.span(command.getMerge()), RangeState.merged(left.meta(), right.meta()));
-            merged.takeOver(left, right);
-            states.put(start, merged);
-        } else if (command.hasSteps() && at(start) instanceof GroundState ground) {
-            replay.apply(ground, command, changes);
-        } else {
-            at(start).apply(command, changes);
+    private List<RangeMeta> replayOn(RowTable rows) {
+        return new TailReplay(factory, records, badBlocks.spans(), rows).run(tail, wanted);
+    }
+
+    private static boolean isKept(Key key, byte[] name) {
+        return Span.GROUND.contains(key) && KeptRows.isKept(name);
+    }
+
+    private boolean isHeld(Key key, byte[] name) {
+        return (Span.GROUND.contains(key) && !GroundRows.isItem(name))
+                || named.contains(UnsafeByteOperations.unsafeWrap(name));
+    }
+
+    private void fail(ReplicaRecord record, String why) {
+        failed.accept("the copy of range " + record.getRange().getId() + " " + why);
+    }
+
+    private abstract static class Salvage implements Disk.RowReader {
+        final List<Span> skipped = new ArrayList<>();
+
+        @Override
+        public boolean salvages() {
+            return true;
+        }
+
+        @Override
+        public void skipped(Span keys) {
+            skipped.add(keys);
         }
     }
 
-    private void cut(Key key) {
-        if (!states.containsKey(key)) {
-            states.put(key, at(key).splitOff(key, changes));
+    /** The stored rows of as many keys as fit, but for those that the first read has taken whole. */
+    private final class Page extends Salvage {
+        private final RowTable rows = new RowTable();
+        private final RowTable kept = new RowTable();
+        private Key end;
+        private @Nullable Key last;
+        private long bytes;
+        private boolean full;
+
+        Page(Key end) {
+            this.end = end;
         }
-    }
 
-    private RangeState at(Key key) {
-        return requireNonNull(states.floorEntry(key)).getValue();
-    }
+        @Override
+        public void row(Key key, byte[] name, byte[] value) {
+            if (!full && bytes > PAGE_BYTES && !key.equals(last)) {
+                full = true;
+                end = key;
+            }
+            if (full) {
+                return;
+            }
+            last = key;
+            bytes += ROW_BYTES + name.length + value.length;
+            if (isKept(key, name)) {
+                kept.putRow(key, name, value);
+            } else if (!isHeld(key, name)) {
+                rows.putRow(key, name, value);
+            }
+        }
 
-    /** The other keys may belong to sound replicas on the disk that takes these rows. */
-    private Changes within(SpanSet wanted) {
-        Changes kept = new Changes();
-        changes.replay(new Changes.Target() {
-            @Override
-            public void putRow(Key key, byte[] name, byte[] value) {
-                if (wanted.contains(key)) {
-                    kept.putRow(key, name, value);
+        @Override
+        public boolean isFull() {
+            return full;
+        }
+
+        RowTable rebuilt(Span span) {
+            held.copyOf(drops ? Span.ALL : span).passAll(rows::putRow);
+            if (drops) {
+                // A drop names no rows, so each page must go through it.
+                Streams.forEachPair(
+                        metas.getFirst().getCutsList().stream(),
+                        replayOn(rows).getFirst().getCutsList().stream(),
+                        (without, with) ->
+                                cleared.add(with.getDrop().getId(), (int) (with.getDeleted() - without.getDeleted())));
+            }
+            RowTable page = new RowTable();
+            rows.copyOf(span).passAll((key, name, value) -> {
+                byte[] whole = value.length == 0 ? kept.take(key, name) : value;
+                if (whole != null) {
+                    page.putRow(key, name, whole);
                 }
-            }
-
-            @Override
-            public void deleteRow(Key key, byte[] name) {
-                if (wanted.contains(key)) {
-                    kept.deleteRow(key, name);
-                }
-            }
-
-            @Override
-            public void deleteRows(Span span) {
-                wanted.spans().stream().filter(span::overlaps).forEach(each -> kept.deleteRows(each.intersect(span)));
-            }
-
-            @Override
-            public void cullRows(Span span, byte[] prefix) {
-                wanted.spans().stream()
-                        .filter(span::overlaps)
-                        .forEach(each -> kept.cullRows(each.intersect(span), prefix));
-            }
-
-            @Override
-            public void putRecord(long id, byte[] value) {
-                throw new IllegalStateException("a range's state writes only rows");
-            }
-
-            @Override
-            public void deleteRecord(long id) {
-                throw new IllegalStateException("a range's state writes only rows");
-            }
-        });
-        return kept;
+            });
+            return page;
+        }
     }
 }

@@ -21,6 +21,7 @@ final class RecallPage implements Disk.RowReader {
     private Key last;
     private Key end;
     private int room;
+    private boolean full;
 
     RecallPage(RecoveryRequest request, Span range, int pageBytes) {
         for (Place note : request.getRecall().getNotesList()) {
@@ -37,6 +38,11 @@ final class RecallPage implements Disk.RowReader {
     }
 
     @Override
+    public boolean isFull() {
+        return full;
+    }
+
+    @Override
     public void row(Key key, byte[] rowName, byte[] value) {
         ItemName name = KeptRows.isKept(rowName) && key.isBefore(end) ? wanted.get(ByteBuffer.wrap(rowName)) : null;
         if (name == null) {
@@ -44,6 +50,7 @@ final class RecallPage implements Disk.RowReader {
         }
         if (room <= 0 && !key.equals(last)) {
             end = key;
+            full = true;
         } else {
             page.addFound(GroundRows.arrival(key.cell(), name, value));
             room -= rowName.length + value.length;

@@ -10,7 +10,6 @@ import dev.meander.server.base.Services;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.SavedState;
-import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
@@ -163,34 +162,59 @@ public final class RecoveryService {
     private void revive(RecoveryRequest request, Consumer<Message.Builder> reply, Runnable saved) {
         RecoveryRequest.Revive revive = request.getRevive();
         List<RangeDescriptor> ranges = revive.getRangesList();
-        if (ranges.stream().allMatch(range -> replicas.get(range.getId()) != null)) {
+        if (areFounded(ranges)) {
             replicas.whenSaved(saved);
             return;
         }
-        Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
-        Consumer<Rebuild.Result> found = built -> ifObeyed(request, reply, () -> {
-            if (replicas.found(ranges, firstMetas(revive, built.metas()), built.rows(), saved)) {
-                LOG.warn(
-                        "a recovery founds ranges {} from {}",
-                        Lists.transform(ranges, RangeDescriptor::getId),
-                        revive.hasSource()
-                                ? "a copy of range "
-                                        + revive.getSource().getRange().getId()
-                                : "nothing");
-            } else {
-                failed.accept("a replica that is not sealed holds those keys");
-            }
-        });
         if (!revive.hasSource()) {
-            found.accept(new Rebuild.Result(
-                    Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), new Changes(), 0));
+            found(request, Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), List.of(), reply, saved);
             return;
         }
+        List<Span> spans = Lists.transform(ranges, Wire::span);
+        StagedRanges staged =
+                new StagedRanges(replicas, spans, failure -> reply.accept(Wire.failed(Failure.Code.CONFLICT, failure)));
+        Runnable written = () -> {
+            if (!found(request, staged.metas(), staged.stages(), reply, saved)) {
+                staged.discard();
+            }
+        };
         open(
                 revive.getSource(),
-                failed,
-                (shelf, copy) -> new Rebuild(replicas.states(), shelf, lent, failed)
-                        .run(copy, Lists.transform(ranges, Wire::span), found));
+                staged::fail,
+                (shelf, copy) -> new Rebuild(replicas.states(), shelf, copy, spans, lent, staged::fail)
+                        .open(built -> staged.write(built, written)));
+    }
+
+    private boolean areFounded(List<RangeDescriptor> ranges) {
+        return ranges.stream().allMatch(range -> replicas.get(range.getId()) != null);
+    }
+
+    /** Answers in any case, and says whether the rows were used. */
+    private boolean found(
+            RecoveryRequest request,
+            List<RangeMeta> metas,
+            List<Disk.Stage> rows,
+            Consumer<Message.Builder> reply,
+            Runnable saved) {
+        RecoveryRequest.Revive revive = request.getRevive();
+        List<RangeDescriptor> ranges = revive.getRangesList();
+        if (request.getRun() != run) {
+            reply.accept(takenOver());
+        } else if (areFounded(ranges)) {
+            // The request came twice, since the first took long.
+            replicas.whenSaved(saved);
+        } else if (replicas.found(ranges, firstMetas(revive, metas), rows, saved)) {
+            LOG.warn(
+                    "a recovery founds ranges {} from {}",
+                    Lists.transform(ranges, RangeDescriptor::getId),
+                    revive.hasSource()
+                            ? "a copy of range " + revive.getSource().getRange().getId()
+                            : "nothing");
+            return true;
+        } else {
+            reply.accept(Wire.failed(Failure.Code.CONFLICT, "a replica that is not sealed holds those keys"));
+        }
+        return false;
     }
 
     private void borrow(RecoveryRequest request, Consumer<Message.Builder> reply) {
@@ -201,7 +225,7 @@ public final class RecoveryService {
                 borrow.getSource(),
                 span,
                 reply,
-                built -> answer(SetAsideSearch.pageOf(RowTable.of(built.rows()), span, versions), reply));
+                built -> SetAsideSearch.pageOf(built, span, versions, page -> answer(page, reply)));
     }
 
     private void deny(RecoveryRequest.Deny deny, Consumer<Message.Builder> reply) {
@@ -210,7 +234,8 @@ public final class RecoveryService {
                     deny.getWitness(),
                     Wire.span(deny.getSpan()),
                     reply,
-                    built -> answer(GroundDenial.of(built, deny.getItemsList()), reply));
+                    built -> GroundDenial.run(
+                            built, Wire.span(deny.getSpan()), deny.getItemsList(), denied -> answer(denied, reply)));
             return;
         }
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
@@ -221,13 +246,13 @@ public final class RecoveryService {
     }
 
     /** From the copy's own rows alone. */
-    private void rebuild(Copy source, Span span, Consumer<Message.Builder> reply, Consumer<Rebuild.Result> done) {
+    private void rebuild(Copy source, Span span, Consumer<Message.Builder> reply, Consumer<Rebuild> done) {
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
         open(
                 source,
                 failed,
                 (shelf, copy) ->
-                        new Rebuild(replicas.states(), shelf, new LentRows(), failed).run(copy, List.of(span), done));
+                        new Rebuild(replicas.states(), shelf, copy, List.of(span), new LentRows(), failed).open(done));
     }
 
     private void open(Copy source, Consumer<String> failed, BiConsumer<Shelf, ReplicaRecord> opened) {

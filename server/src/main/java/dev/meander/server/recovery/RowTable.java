@@ -21,13 +21,6 @@ final class RowTable implements Changes.Target {
     private final TreeMap<Id, byte[]> rows =
             new TreeMap<>(Comparator.comparing(Id::key).thenComparing(Id::name, Arrays::compareUnsigned));
 
-    /** What the changes, which must all be of rows, leave on an empty disk. */
-    static RowTable of(Changes changes) {
-        RowTable table = new RowTable();
-        changes.replay(table);
-        return table;
-    }
-
     RowTable copyOf(Span span) {
         RowTable copy = new RowTable();
         copy.rows.putAll(within(span));

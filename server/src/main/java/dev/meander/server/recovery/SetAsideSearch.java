@@ -51,9 +51,9 @@ final class SetAsideSearch implements Disk.RowReader {
     }
 
     /** The first page of a span that has been rebuilt: the items with these versions or, if none is given, a list of all. */
-    static RecoveryReply.Builder pageOf(RowTable rows, Span span, Set<Long> versions) {
+    static void pageOf(Rebuild copy, Span span, Set<Long> versions, Consumer<RecoveryReply.Builder> done) {
         SetAsideSearch search = new SetAsideSearch(_ -> true, span.start(), span.end());
-        rows.passAll((key, name, value) -> {
+        Disk.RowReader picker = (key, name, value) -> {
             if (GroundRows.isItem(name) && (versions.isEmpty() || versions.contains(Rows.version(value, 0)))) {
                 Change item = GroundRows.arrival(key.cell(), new ItemName(name), value);
                 search.add(
@@ -64,8 +64,12 @@ final class SetAsideSearch implements Disk.RowReader {
                                         .build()
                                 : item);
             }
-        });
-        return search.finds().setNext(Wire.of(search.end));
+        };
+        copy.read(
+                span,
+                picker,
+                () -> search.end.isBefore(span.end()),
+                () -> done.accept(search.finds().setNext(Wire.of(search.end))));
     }
 
     /** Gives one page. Folders are taken in order of name, and one that cannot be read is passed over. */

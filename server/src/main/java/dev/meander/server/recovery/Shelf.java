@@ -1,6 +1,7 @@
 package dev.meander.server.recovery;
 
 import com.google.common.collect.Maps;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
@@ -20,6 +21,9 @@ interface Shelf {
     /** Reads the rows as of the record's last applied entry. The reader must salvage. */
     void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed);
 
+    /** Reads some of those rows once more. */
+    void readAgain(ReplicaRecord record, Span span, Disk.RowReader reader, Runnable done, Consumer<String> failed);
+
     /** Only a sealed replica stands still, so the rows of any other may be newer than its record. */
     static Shelf of(ReplicaAdmin replicas) {
         return new Shelf() {
@@ -31,9 +35,19 @@ interface Shelf {
 
             @Override
             public void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
+                withReplica(record, failed, replica -> replicas.read(replica, reader, done, done));
+            }
+
+            @Override
+            public void readAgain(
+                    ReplicaRecord record, Span span, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
+                withReplica(record, failed, _ -> replicas.readAgain(span, reader, done));
+            }
+
+            private void withReplica(ReplicaRecord record, Consumer<String> failed, Consumer<Replica> then) {
                 Replica replica = replicas.get(record.getRange().getId());
                 if (replica != null) {
-                    replicas.read(replica, reader, done, done);
+                    then.accept(replica);
                 } else {
                     failed.accept("range " + record.getRange().getId() + " is no longer here");
                 }
@@ -52,7 +66,13 @@ interface Shelf {
 
             @Override
             public void read(ReplicaRecord record, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
-                setAside.read(folder, Wire.span(record.getRange()), reader, done, failed);
+                readAgain(record, Wire.span(record.getRange()), reader, done, failed);
+            }
+
+            @Override
+            public void readAgain(
+                    ReplicaRecord record, Span span, Disk.RowReader reader, Runnable done, Consumer<String> failed) {
+                setAside.read(folder, span, reader, done, failed);
             }
         };
     }

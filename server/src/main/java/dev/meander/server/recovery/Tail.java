@@ -1,5 +1,6 @@
 package dev.meander.server.recovery;
 
+import com.google.protobuf.ByteString;
 import dev.meander.server.range.Commands;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -7,7 +8,9 @@ import dev.meander.wire.LogEntry;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,17 @@ final class Tail {
                 .filter(Change::hasPatch)
                 .map(Change::getVersion)
                 .toList();
+    }
+
+    /** A new set of the items that the commands name. */
+    Set<ByteString> names() {
+        Set<ByteString> names = new HashSet<>();
+        for (Command command : commands) {
+            command.getSteps().getStepsList().forEach(step -> names.add(step.getName()));
+            command.getHome().getWritesList().forEach(write -> names.add(write.getName()));
+            command.getHome().getMend().getRowsList().forEach(row -> names.add(row.getName()));
+        }
+        return names;
     }
 
     /** The right range of each merge among the commands. */
