@@ -14,13 +14,18 @@ final class Impostors {
 
     /** On the loop, if the request is one that servers send each other. */
     static boolean isFromOne(Services services, Link link, Message request) {
+        // The server that passes a step on has checked its sender, and does not name itself.
+        boolean passed = request.getDropStep().getPassed();
         long sender = switch (request.getBodyCase()) {
             case PEER -> request.getPeer().getFrom();
             case STEP -> request.getStep().getSender();
-            case DROP_STEP -> request.getDropStep().getSender();
+            case DROP_STEP -> passed ? 0 : request.getDropStep().getSender();
             default -> 0;
         };
-        if (sender == 0 && !request.hasSnapshot() && !request.getControl().hasOrders()) {
+        if (sender == 0
+                && !passed
+                && !request.hasSnapshot()
+                && !request.getControl().hasOrders()) {
             return false;
         }
         String caller = services.calls().callerOn(link);

@@ -53,7 +53,8 @@ final class Relay {
     void pass(Message request, Caller reply) {
         long node = request.getRelayTo();
         String address = services.addressOf(node);
-        boolean fromClient = !request.hasStep() && !request.hasPing() && !request.hasControl();
+        boolean fromClient =
+                !request.hasStep() && !request.hasDropStep() && !request.hasPing() && !request.hasControl();
         Message.Builder body = bodyOf(request, reply.link().access());
         if (body == null) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a request to pass on: " + request.getBodyCase()));
@@ -112,6 +113,7 @@ final class Relay {
             case LOCATE -> own.setLocate(request.getLocate());
             case DROP -> own.setDrop(request.getDrop());
             case STEP -> own.setStep(request.getStep()).setCausalNanos(request.getCausalNanos());
+            case DROP_STEP -> own.setDropStep(request.getDropStep()).setCausalNanos(request.getCausalNanos());
             case PING -> own.setPing(request.getPing());
             case QUERY -> own.setQuery(request.getQuery());
             case FETCH -> own.setFetch(request.getFetch());

@@ -13,6 +13,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.ClusterStatus;
@@ -74,6 +75,29 @@ class BrokenLinkScenarioTest {
         Runnable heal = cut(cut, homeLeader.computer, ground);
         writesGoOn();
         heals(heal);
+    }
+
+    /** The ground's leader has the highest address, so the server that passes a step on to it has dialled. */
+    @ParameterizedTest
+    @EnumSource
+    void aDropGoesRoundTheLinksToTheGroundsLeader(Cut cut) {
+        stage.lead(key(bike(0), PLACE), ground.getLast());
+        dropsWithout(cut, List.of(ground.getLast()));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDropGoesRoundTheLinksToAllOfTheGroundsServers(Cut cut) {
+        dropsWithout(cut, ground);
+    }
+
+    private void dropsWithout(Cut cut, List<Machine> unreached) {
+        homes.forEach(home -> cut(cut, home.computer, unreached));
+        stage.client.drop(List.of(bike(0)), () -> {});
+        stage.cluster.await("the drop to reach the ground", 20, () -> {
+            SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
+            return found.error() == null && found.hits().isEmpty();
+        });
     }
 
     @ParameterizedTest
