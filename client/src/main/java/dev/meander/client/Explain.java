@@ -7,8 +7,8 @@ import java.util.List;
  * How a search ran.
  *
  * @param ranges the ids of the ranges that it read
- * @param servers the name of every server contacted, hedges and retries included. Those that were asked for rows come
- *     first, then those that were only pinged as witnesses.
+ * @param servers the name of every server contacted, hedges, retries and relays included. Those that were asked for rows
+ *     come first, then those that were only pinged as witnesses.
  * @param covering the keys that cover its area
  * @param requests how many requests it sent
  * @param hedges how many of those were hedges

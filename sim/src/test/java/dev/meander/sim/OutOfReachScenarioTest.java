@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Search;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -16,8 +17,10 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.ClusterStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -150,5 +153,28 @@ class OutOfReachScenarioTest {
 
         mend.run();
         stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aSearchsExplanationNamesItsRelayAndNoServerTwice(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("reads.followers", "0"));
+        stage.put(bike(0), PLACE);
+        Machine leader = stage.leader(key(bike(0), PLACE));
+        stage.cluster.network.separate(List.of(stage.client.computer), List.of(leader.computer));
+        Set<String> asked = new HashSet<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (from == stage.client.computer && message.hasQuery()) {
+                asked.add(to.toString());
+            }
+        });
+
+        for (int i = 0; i < 20; i++) {
+            asked.clear();
+            var answer = stage.client.client.search(Search.circle(PLACE.lat(), PLACE.lon(), 10));
+            stage.cluster.await("the answer", 10, answer::isDone);
+            assertThat(answer.join().explain().servers()).containsAll(asked).doesNotHaveDuplicates();
+            assertThat(asked).isNotEmpty();
+        }
     }
 }

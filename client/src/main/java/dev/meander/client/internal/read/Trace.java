@@ -74,12 +74,22 @@ final class Trace {
     }
 
     Snapshot snapshot() {
-        List<Peer> contacted = new ArrayList<>(servers);
-        for (Peer witness : witnesses) {
-            if (!servers.contains(witness)) {
-                contacted.add(witness);
+        List<Peer> contacted = new ArrayList<>(servers.size() + witnesses.size());
+        servers.forEach(peer -> addOnce(peer, contacted));
+        witnesses.forEach(peer -> addOnce(peer, contacted));
+        return new Snapshot(contacted, last, requests, hedges, chases);
+    }
+
+    /** A detour is a peer of its own, which stands for two servers. */
+    private static void addOnce(Peer peer, List<Peer> contacted) {
+        if (peer.relay != null) {
+            addOnce(peer.relay, contacted);
+        }
+        for (int i = 0; i < contacted.size(); i++) {
+            if (contacted.get(i).name().equals(peer.name())) {
+                return;
             }
         }
-        return new Snapshot(contacted, last, requests, hedges, chases);
+        contacted.add(peer);
     }
 }

@@ -27,7 +27,7 @@ public final class Peer {
     private static final double FADE_NANOS = 20_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
-    final @Nullable Peer relay;
+    public final @Nullable Peer relay;
     /** The same server as seen through each relay that has been tried. */
     final Map<Peer, Peer> detours = new LinkedHashMap<>(0);
 
