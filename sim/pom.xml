@@ -39,6 +39,12 @@
     </dependency>
     <dependency>
       <groupId>dev.meander</groupId>
+      <artifactId>meander-gateway</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
       <artifactId>meander-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

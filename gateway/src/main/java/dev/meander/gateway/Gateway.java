@@ -7,6 +7,7 @@ import dev.meander.gateway.common.Metrics;
 import dev.meander.gateway.common.Pace;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.http.HttpConnection;
+import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.TlsHandler;
@@ -70,7 +71,8 @@ public final class Gateway implements AutoCloseable {
             gateway.startLanes();
             gateway.listen(config.http(), HttpConnection::serve);
             if (config.resp() != null) {
-                gateway.listen(config.resp(), RespConnection::serve);
+                DropsInDoubt drops = new DropsInDoubt();
+                gateway.listen(config.resp(), (worker, channel) -> RespConnection.serve(worker, channel, drops));
             }
             return gateway;
         } catch (RuntimeException e) {

@@ -38,6 +38,7 @@ public final class RespConnection extends Connection {
 
     final long id = IDS.incrementAndGet();
     final Turns turns = new Turns();
+    final DropsInDoubt.OfConnection drops;
 
     @Nullable
     Access access;
@@ -57,13 +58,14 @@ public final class RespConnection extends Connection {
         byte @Nullable [] reply;
     }
 
-    private RespConnection(Worker worker, Channel channel) {
+    private RespConnection(Worker worker, Channel channel, DropsInDoubt drops) {
         super(worker, channel);
+        this.drops = drops.new OfConnection();
         access = worker.security().access(null);
     }
 
-    public static void serve(Worker worker, Channel channel) {
-        RespConnection connection = new RespConnection(worker, channel);
+    public static void serve(Worker worker, Channel channel, DropsInDoubt drops) {
+        RespConnection connection = new RespConnection(worker, channel, drops);
         channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
         connection.install(new CommandDecoder(connection));
     }

@@ -56,6 +56,7 @@ final class WriteCommands {
         });
         // Checks every name before any is written.
         additions.forEach(Addition::write);
+        connection.drops.requireSettled(layer);
         return count(
                 connection,
                 additions,
@@ -86,7 +87,10 @@ final class WriteCommands {
                         1,
                         connection,
                         layers,
-                        layer -> connection.client().dropLayer(layer).thenApply(count -> count > 0)))
+                        layer -> connection
+                                .drops
+                                .watch(layer, () -> connection.client().dropLayer(layer))
+                                .thenApply(count -> count > 0)))
                 .thenApply(Reply::countOfTrue);
     }
 

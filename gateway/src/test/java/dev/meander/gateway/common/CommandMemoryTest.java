@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ClientOptions;
+import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
@@ -78,7 +79,7 @@ class CommandMemoryTest implements Loop, Network {
     void aReplyThatFindsNoDirectMemoryEndsItsConnectionAndReachesNoOther() {
         serve(1 << 30);
         EmbeddedChannel other = new EmbeddedChannel();
-        RespConnection.serve(worker, other);
+        RespConnection.serve(worker, other, new DropsInDoubt());
         caller.config().setAllocator(new AbstractByteBufAllocator() {
             @Override
             public ByteBuf ioBuffer(int bytes) {
@@ -138,7 +139,7 @@ class CommandMemoryTest implements Loop, Network {
         Limits limits = new Limits(bytes, false);
         Metrics metrics = new Metrics(limits, new SlowCallLog(Duration.ofHours(1)));
         worker = new Worker(this, client, Security.none(), limits, metrics);
-        RespConnection.serve(worker, caller);
+        RespConnection.serve(worker, caller, new DropsInDoubt());
         return limits;
     }
 

@@ -1,0 +1,94 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.gateway.common.Limits;
+import dev.meander.gateway.common.Metrics;
+import dev.meander.gateway.common.Worker;
+import dev.meander.gateway.resp.DropsInDoubt;
+import dev.meander.gateway.resp.RespConnection;
+import dev.meander.net.Security;
+import dev.meander.net.SlowCallLog;
+import dev.meander.wire.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A Redis connection's DEL ends in doubt, and its drop goes on later. */
+class RedisOrderScenarioTest {
+    private static final String ADD = "GEOADD bikes 2.35 48.85 new";
+
+    private final Stage stage = new Stage(1, 6, Map.of());
+    private final Limits limits = new Limits(1 << 30, false);
+    private final Worker worker = new Worker(
+            stage.client.loop,
+            stage.client.client,
+            Security.none(),
+            limits,
+            new Metrics(limits, new SlowCallLog(Duration.ofHours(1))));
+    private final DropsInDoubt drops = new DropsInDoubt();
+    private final EmbeddedChannel caller = connect();
+
+    RedisOrderScenarioTest() {
+        stage.populate(10);
+        for (int i = 0; i < 4; i++) {
+            stage.split(bike(i).stored().homeKey());
+        }
+        stage.rest();
+        stage.cluster.network.setCensor(message -> message.hasDropStep() ? Message.getDefaultInstance() : message);
+    }
+
+    @Test
+    void noMemberIsAcknowledgedThatTheDropMayYetDelete() {
+        String[] commands = new String[21];
+        commands[0] = "DEL bikes";
+        for (int i = 1; i < commands.length; i++) {
+            commands[i] = ADD + i;
+        }
+        List<String> replies = send(caller, commands);
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(20 * SECONDS);
+
+        assertThat(replies.getFirst()).startsWith("-ERR outcome_unknown");
+        long saved = replies.stream().filter(":1"::equals).count();
+        assertThat(send(caller, "ZCARD bikes")).containsExactly(":" + saved);
+    }
+
+    @Test
+    void theKeyTakesMembersAgainOnceAnyConnectionHasDeletedIt() {
+        assertThat(send(caller, "DEL bikes").getFirst()).startsWith("-ERR outcome_unknown");
+        assertThat(send(caller, ADD).getFirst()).startsWith("-ERR unavailable").contains("repeat the DEL");
+        assertThat(send(caller, "GEOADD lockers 2.35 48.85 new")).containsExactly(":1");
+        stage.cluster.network.setCensor(message -> message);
+
+        assertThat(send(connect(), "DEL bikes").getFirst()).startsWith(":");
+
+        assertThat(send(caller, ADD)).containsExactly(":1");
+    }
+
+    private EmbeddedChannel connect() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        RespConnection.serve(worker, channel, drops);
+        return channel;
+    }
+
+    private List<String> send(EmbeddedChannel channel, String... commands) {
+        channel.writeInbound(Unpooled.copiedBuffer(String.join("\r\n", commands) + "\r\n", UTF_8));
+        StringBuilder replies = new StringBuilder();
+        stage.cluster.await("the replies", 30, () -> {
+            channel.runPendingTasks();
+            for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
+                replies.append(bytes.toString(UTF_8));
+            }
+            return replies.toString().lines().count() == commands.length;
+        });
+        return replies.toString().lines().toList();
+    }
+}
