@@ -7,14 +7,16 @@ A model trying to break [the fix for swapped coordinates](joined-tables-swap-coo
 ## How it showed
 
 A file had the header `id,lat,lon,price,age`, and further down `id,lat,lon,age,price`. The second was a bad row, and the items after it were saved with price and age swapped.
+A model testing the connectors then found that columns named by options, such as `--lat-column stop_lat`, were swapped too, latitude and longitude among them.
 
 ## Cause
 
-The first fix compared only the columns of the id, position and other fields that an import looks for by name. The rest also go into values and fields.
+The first fix compared only the columns of the id, position and other fields that an import looks for by name. The rest also go into values and fields. And it knew a header only by the usual names.
 
 ## Fix
 
-A second header must also give each other column the same name, but for case and outer spaces. Otherwise the import stops there.
+A row is also a header if it repeats the names of the position's columns. It must give each column the same name, but for case, outer spaces and the usual synonyms. Otherwise the import stops there.
+Our first mend compared only the columns that hold no field, and so missed that of `--value-column`.
 
 ## Cost
 
@@ -22,4 +24,4 @@ A file whose second header only rewords a column is now refused, with that line.
 
 ## Test
 
-`ExactImportTest.soDoesOneThatOnlyChangesOtherColumns`.
+`ExactImportTest.soDoesOneThatOnlyChangesOtherColumns` and `soDoesOneWhoseColumnsAreNamedByOptions`.

@@ -89,23 +89,36 @@ final class Columns {
     }
 
     /**
-     * Whether the cells are a header too, and have one of these fields in another column, or another name for one of the
-     * {@link #rest}.
+     * Whether the cells are a header too, and have one of these fields in another column, or give a column another meaning.
      *
      * @param headed whether these names are from a header
      */
     boolean isContradictedBy(List<String> cells, boolean headed) {
-        if (hasPosition(cells) || score(cells, Map.of()) < 3) {
+        if (hasPosition(cells) || (score(cells, Map.of()) < 3 && !(headed && hasOwnNamesIn(cells)))) {
             return false;
         }
-        for (int column : rest) {
-            if (headed && column < cells.size() && named(names.get(column), List.of(cells.get(column))).length == 0) {
-                return true;
-            }
+        if (headed
+                && IntStream.range(0, Math.min(names.size(), cells.size()))
+                        .anyMatch(column -> !meanTheSame(names.get(column), cells.get(column)))) {
+            return true;
         }
         return positions.entrySet().stream()
                 .anyMatch(field -> count(cells, Map.of(), field.getKey())
                         > count(cells.stream().skip(field.getValue()).limit(1).toList(), Map.of(), field.getKey()));
+    }
+
+    /** Whether the cells repeat the names of the position's columns, which may have been chosen by an option. */
+    private boolean hasOwnNamesIn(List<String> cells) {
+        return Stream.of(Field.LAT, Field.LON, Field.POSITION)
+                .filter(this::has)
+                .allMatch(field -> !name(field).isBlank() && named(name(field), cells).length > 0);
+    }
+
+    private static boolean meanTheSame(String name, String other) {
+        return name.strip().equalsIgnoreCase(other.strip())
+                || Stream.of(Field.values())
+                        .anyMatch(field ->
+                                count(List.of(name), Map.of(), field) + count(List.of(other), Map.of(), field) == 2);
     }
 
     private String ambiguity(Field field, int one, int other) {

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -214,6 +215,19 @@ class ExactImportTest {
         assertThat(read("a.csv", "id,lat,lon,age\na,1,2,5\nID,Lat,Lon, Age\nb,3,4,6\n")
                         .items())
                 .hasSize(2);
+    }
+
+    @Test
+    void soDoesOneWhoseColumnsAreNamedByOptions() {
+        Map<Field, String> chosen = Map.of(Field.ID, "stop", Field.LAT, "up", Field.LON, "across", Field.VALUE, "name");
+        ReadOptions options = new ReadOptions(null, UTF_8, null, chosen, false, false);
+        Function<String, Reading> joined = second -> Reading.of(
+                "a.csv", ("stop,up,across,name\na,1,2,Al\n" + second + "\nb,3,4,Bea\n").getBytes(UTF_8), options);
+
+        for (String second : List.of("stop,across,up,name", "stop,up,across,phone")) {
+            assertThatThrownBy(() -> joined.apply(second)).hasMessageContaining("line 3 is another header");
+        }
+        assertThat(joined.apply("Stop,Up,Across,Name").items()).hasSize(2);
     }
 
     @Test
