@@ -58,4 +58,4 @@ At cluster version 1 the old rule holds, since 0.3.0 names no partings and a rol
 
 `OldDiskScenarioTest` (`aPeerThatWasAwayCannotVouch`, `aPeerWhoseLinksBreakOneAfterTheOtherCannotVouch`, `aPeerThatWasCutOffDoesNotSettleADecayedEndOfTheLog`,
 `oneOfTwoThatStoppedTogetherWaitsForTheOtherOrForTheOperator`) and `RollbackDetectorTest`. The seeds and `meander check` now copy a disk at the very moment of a cut too.
-What is left has two expected failures in `WitnessLimitsScenarioTest`.
+What is left has two expected failures in `WitnessLimitsScenarioTest`, and the cost one in `PartingScenarioTest`.

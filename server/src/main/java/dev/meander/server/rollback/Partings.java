@@ -59,7 +59,7 @@ final class Partings {
     }
 
     /** What this server says of these voters. A sighting from before its start may lack the last syncs, and is left out. */
-    Parted word(List<Long> voters, Sightings sightings) {
+    Parted.Builder word(List<Long> voters, Sightings sightings) {
         Parted.Builder word = Parted.newBuilder();
         for (long voter : voters) {
             Parted.Peer.Builder peer = word.addPeersBuilder().setNode(voter);
@@ -67,7 +67,7 @@ final class Partings {
                 peer.setSyncs(sightings.of(voter).getSyncs());
             }
         }
-        return word.build();
+        return word;
     }
 
     /** Of two servers, the one that has spoken last is believed. */
@@ -81,7 +81,9 @@ final class Partings {
         });
         parted.values().removeIf(Map::isEmpty);
         for (Parted.Peer peer : word.getPeersList()) {
-            part(speaker, peer.getNode(), 0);
+            if (!word.getInDoubt()) {
+                part(speaker, peer.getNode(), 0);
+            }
             if (peer.hasSyncs()) {
                 part(peer.getNode(), speaker, peer.getSyncs());
             }

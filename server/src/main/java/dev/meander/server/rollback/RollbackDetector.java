@@ -540,10 +540,14 @@ public final class RollbackDetector {
     /** Followers of one range have no other reason to talk to each other. */
     private void announce(boolean urgent) {
         DiskPeers peers = owner.peers();
-        // Those that a replica in doubt waits for may hold what this disk has lost, however long ago they parted.
-        voters = owner.isInDoubt() ? Set.of() : peers.voters();
+        voters = peers.voters();
         announcedParted = partedVoters();
-        Parted word = sightings.partings.word(announcedParted, sightings);
+        // Those that a replica in doubt waits for may hold what this disk has lost, however long ago they parted.
+        Parted word = sightings
+                .partings
+                .word(announcedParted, sightings)
+                .setInDoubt(owner.isInDoubt())
+                .build();
         if (!peers.voters().isEmpty()) {
             for (long node : peers.all()) {
                 owner.batchTo(node, urgent).setHello(absences.of(node) != null).setParted(word);

@@ -1,0 +1,70 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.MeanderException;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.testkit.KnownIssue;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two servers of a range stop, and the first of them returns. */
+class PartingScenarioTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+
+    /** Only the dead one could end the doubt about the log, as no peer has run throughout. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aServerDoesNotWaitForOneThatStoppedLongAfterIt(boolean torn) {
+        Stage stage = stage(5);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), PLACE)));
+        Machine first = holders.get(0);
+        Machine second = holders.get(1);
+        first.stop(true);
+        stage.world.runFor(10 * SECONDS);
+        List<Machine> rest = stage.cluster.running();
+        rest.forEach(machine -> machine.stop(true));
+        if (torn) {
+            second.drive.image.tearLogTail(false);
+        }
+        rest.forEach(Machine::start);
+        stage.world.runFor(15 * SECONDS);
+        assertThat(second.host().confirmed()).isTrue();
+        second.stop(true);
+
+        assertThat(errorOnceBack(stage, first)).isNull();
+        assertThat(first.host().confirmed()).isTrue();
+    }
+
+    @Test
+    void aRangeServesWithOneBackOfTwoThatStoppedTogether() {
+        Stage stage = stage(3);
+        stage.cluster.machines.subList(0, 2).forEach(machine -> machine.stop(true));
+
+        MeanderException error = errorOnceBack(stage, stage.cluster.machines.getFirst());
+        KnownIssue.shows("meander vouch", () -> assertThat(error).isNull());
+    }
+
+    private static Stage stage(int servers) {
+        Stage stage = new Stage(1, servers, Map.of("repair.after-ms", "600000"));
+        stage.put(bike(0), PLACE);
+        stage.world.runFor(3 * SECONDS);
+        return stage;
+    }
+
+    private static @Nullable MeanderException errorOnceBack(Stage stage, Machine machine) {
+        stage.world.runFor(10 * SECONDS);
+        machine.start();
+        stage.world.runFor(20 * SECONDS);
+        return stage.client.readNow(Question.search(new Area.Circle(PLACE, 1))).error();
+    }
+}
