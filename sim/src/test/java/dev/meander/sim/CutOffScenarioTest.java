@@ -125,19 +125,50 @@ class CutOffScenarioTest {
     }
 
     @Test
-    void threeReplicasThatWereOnlyCutOffSaveNothingAfterARecovery() {
+    void threeReplicasThatWereOnlyCutOffServeNothingAfterARecovery() {
         cutOff(holders);
         Operator.Run run = operator.carryOut(operator.look());
         stage.cluster.await("new ranges", 60, () -> run.hasSaid("Founding"));
-        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).saved()).isFalse();
+        assertServesNothing();
         run.await();
+        assertServesNothing();
 
+        holders.forEach(machine -> machine.stop(true));
+        holders.forEach(Machine::start);
+        stage.world.runFor(5 * SECONDS);
+        assertServesNothing();
+    }
+
+    @Test
+    void theLastThreeServersAreRecoveredAfterTheyHaveStopped() {
+        others.forEach(machine -> machine.stop(true));
+        stage.world.runFor(60 * SECONDS);
+        operator.recover();
+        assertServesOn();
+    }
+
+    @Test
+    void aRangeWithAllItsReplicasAnswersThoughMostOfTheClusterIsOutOfReach() {
+        List<Runnable> resumes = others.stream().map(Machine::pause).toList();
+        stage.world.runFor(60 * SECONDS);
         MeanderException error = theirs.readNow(AT_PARIS).error();
-        KnownIssue.shows(
-                "given up",
-                () -> assertThat(error)
-                        .as("the error of servers that were given up")
-                        .isNotNull());
+        resumes.getFirst().run();
+        assertServesOn();
+        KnownIssue.shows("fewer than half", () -> assertThat(error).isNull());
+    }
+
+    @Test
+    void aRangeWithAMajorityServesThoughMostOfTheClusterIsOutOfReach() {
+        holders.getLast().stop(true);
+        others.forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * SECONDS);
+        MeanderException error = theirs.readNow(AT_PARIS).error();
+        KnownIssue.shows("fewer than half", () -> assertThat(error).isNull());
+    }
+
+    private void assertServesNothing() {
+        assertThat(theirs.readNow(AT_PARIS).error()).hasMessageContaining("is unavailable");
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).saved()).isFalse();
     }
 
     private void assertServesOn() {

@@ -22,11 +22,12 @@ import java.util.stream.Stream;
  * <p>A server <em>vouches</em> for this one at t by taking a batch, or answering a question, that was sent at t, or
  * through others ({@link Presences}). One that a recovery has fenced does none of that for a server that was given up. A
  * range may be led here only if a <em>quorum</em> has vouched within the last term: half of the servers that hold
- * replicas, or all of them but for one other zone. A range whose three voters all vouch is led regardless, since a query
- * must need no other server. But it takes writes only for {@link #WHOLE_RANGE_TERMS}, which leaves slack for slow gossip.
+ * replicas, or all of them but for one other zone. A range whose three voters all vouch is <em>whole</em>, and has longer:
+ * it takes writes for {@link #WHOLE_WRITE_TERMS}, which leaves slack for slow gossip, and is led for {@link #WHOLE_LEAD_TERMS},
+ * so that its queries outlast a stall of all other servers.
  *
- * <p>So that long after its fence, no server that a recovery gave up saves a write, unless the recovery has failed to reach
- * a whole quorum.
+ * <p>So that long after its fence, no server that a recovery gave up answers or saves anything, unless the recovery has
+ * failed to reach a whole quorum.
  */
 public final class MembershipLease {
     /** About as many as a server is in touch with anyway. They are a quorum at a cluster version without gossip. */
@@ -38,7 +39,9 @@ public final class MembershipLease {
     /** A range is whole only with so many voters. */
     public static final int WHOLE_RANGE = 3;
 
-    public static final int WHOLE_RANGE_TERMS = 3;
+    public static final int WHOLE_LEAD_TERMS = 7;
+
+    private static final int WHOLE_WRITE_TERMS = 3;
 
     /** The cluster version that has {@link Presence}. */
     private static final int GOSSIP_SINCE = 2;
@@ -55,8 +58,11 @@ public final class MembershipLease {
     /** Of those who have vouched at first hand. */
     private final Map<Long, Long> contactNanos = new HashMap<>();
 
-    /** It is known to hold until then, which saves counting for each batch. */
-    private long sureUntilNanos = NEVER;
+    /**
+     * A quorum, of the cluster as it was then, has vouched since. So a cluster that grows does not cut a lease short, before
+     * this server has had time to ask the newcomers.
+     */
+    private long quorumNanos = NEVER;
 
     /** A little past an upgrade, so that gossip has time to get round. */
     private long fewSufficeUntilNanos = NEVER;
@@ -69,7 +75,7 @@ public final class MembershipLease {
         this.map = map;
         this.version = version;
         this.termNanos = termNanos;
-        this.presences = new Presences(self, map, WHOLE_RANGE_TERMS * termNanos);
+        this.presences = new Presences(self, map, WHOLE_WRITE_TERMS * termNanos);
     }
 
     public void vouched(long node, long sentNanos) {
@@ -96,29 +102,33 @@ public final class MembershipLease {
 
     /** Whether a quorum has vouched within the last term. */
     public boolean holds(long nowNanos) {
-        if (nowNanos >= sureUntilNanos && hasQuorumSince(nowNanos - termNanos / 2)) {
-            sureUntilNanos = nowNanos + termNanos / 2;
-        }
-        return nowNanos < sureUntilNanos || hasQuorumSince(nowNanos - termNanos);
+        // Trying half a term first saves counting for each batch.
+        return quorumNanos > nowNanos - termNanos
+                || hasQuorumSince(nowNanos - termNanos / 2)
+                || hasQuorumSince(nowNanos - termNanos);
     }
 
     /** The control range saves and shows no item. */
     public boolean mayLead(Member replica, long nowNanos) {
         return RangeKind.of(replica.descriptor()) == RangeKind.CONTROL
                 || holds(nowNanos)
-                || isWholeSince(replica, nowNanos - termNanos);
+                || (mayLeadWholeRanges(nowNanos) && isWholeSince(replica, nowNanos - termNanos));
+    }
+
+    public boolean mayLeadWholeRanges(long nowNanos) {
+        return heldWithin(WHOLE_LEAD_TERMS, nowNanos);
     }
 
     /** For a range that {@link #mayLead}. */
     public boolean mayWrite(Member replica, long nowNanos) {
         return holds(nowNanos)
                 || RangeKind.of(replica.descriptor()) == RangeKind.CONTROL
-                || hasQuorumSince(nowNanos - WHOLE_RANGE_TERMS * termNanos);
+                || heldWithin(WHOLE_WRITE_TERMS, nowNanos);
     }
 
     /** Whether what comes anyway may soon be too little, so that more servers must be asked. */
     public boolean needsRenewal(long nowNanos) {
-        vouchedNanos.values().removeIf(nanos -> nanos <= nowNanos - WHOLE_RANGE_TERMS * termNanos);
+        vouchedNanos.values().removeIf(nanos -> nanos <= nowNanos - WHOLE_WRITE_TERMS * termNanos);
         return !hasQuorumSince(nowNanos - termNanos / 3);
     }
 
@@ -134,7 +144,21 @@ public final class MembershipLease {
                 && voters(members).allMatch(node -> hasVouchedSince(node, nanos));
     }
 
+    private boolean heldWithin(int terms, long nowNanos) {
+        // Word by gossip may be older than a term when it comes.
+        return quorumNanos > nowNanos - terms * termNanos || hasQuorumSince(nowNanos - WHOLE_WRITE_TERMS * termNanos);
+    }
+
     private boolean hasQuorumSince(long nanos) {
+        boolean found = countsQuorumSince(nanos);
+        // A server that has yet to join knows of no other, which says nothing of the cluster's size.
+        if (found && map.serverCount() > 1) {
+            quorumNanos = Math.max(quorumNanos, nanos);
+        }
+        return found;
+    }
+
+    private boolean countsQuorumSince(long nanos) {
         if (map.serverCount() <= SMALL_CLUSTER) {
             return true;
         }
@@ -143,8 +167,10 @@ public final class MembershipLease {
         }
         long inTouch =
                 1 + vouchedNanos.values().stream().filter(at -> at > nanos).count();
+        long holdersInTouch =
+                holders().stream().filter(node -> hasVouchedSince(node, nanos)).count();
         return (inTouch >= IN_TOUCH && nanos < fewSufficeUntilNanos)
-                || holders().size() <= Math.max(SMALL_CLUSTER, 2 * inTouch)
+                || holders().size() <= Math.max(SMALL_CLUSTER, 2 * holdersInTouch)
                 || lacksOneZoneAtMost(nanos);
     }
 

@@ -115,6 +115,10 @@ final class Inbox {
             return;
         }
         long sender = Ids.nodeOf(message.getFrom());
+        if (replica != null && message.getType() == RaftMessage.Type.CAMPAIGN_NOW && !mayServe(replica)) {
+            replica.decline(message);
+            return;
+        }
         if (replica != null && replica.self() < message.getTo()) {
             // This node has been added again, so the replica that it still holds was removed.
             lifecycle.destroy(replica);
@@ -138,6 +142,12 @@ final class Inbox {
                 peers.to(sender).addHints(replica.hint());
             }
         }
+    }
+
+    /** Not so just after a start, until this server has asked around. */
+    private boolean mayServe(Replica replica) {
+        long now = services.loop().nanos();
+        return membership.mayLead(replica, now) && membership.mayWrite(replica, now);
     }
 
     private static boolean isVoteFor(RaftMessage message) {

@@ -340,11 +340,16 @@ public final class Replica implements Member {
                 services.loop().nanos() - services.map().failover().electionNanos() / 4);
     }
 
+    /** Turns down an offer of the lead. The leader takes no writes until it hears so. */
+    void decline(RaftMessage offer) {
+        peers.to(Ids.nodeOf(offer.getFrom()))
+                .addDeclined(Declined.newBuilder().setRange(id()).setReplica(self));
+    }
+
     void receive(RaftMessage message) {
         if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && (isStalledForRows() || isQuarantined())) {
-            // It could serve nothing until its rows are in. The leader takes no writes until it hears so.
-            peers.to(Ids.nodeOf(message.getFrom()))
-                    .addDeclined(Declined.newBuilder().setRange(id()).setReplica(self));
+            // It could serve nothing until its rows are in.
+            decline(message);
             return;
         }
         settleAccount();

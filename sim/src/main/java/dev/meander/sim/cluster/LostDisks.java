@@ -72,7 +72,7 @@ public final class LostDisks {
     }
 
     private static boolean hasMajority(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
-        return !lacksQuorum(cluster, range, usable)
+        return !lacksQuorum(cluster, usable)
                 && Stream.concat(Stream.of(range.getMembers()), loggedMembers(cluster, range::equals))
                         .noneMatch(members -> isStuck(cluster, members, usable));
     }
@@ -94,15 +94,14 @@ public final class LostDisks {
                 .collect(toSet());
     }
 
-    /** With most of a larger cluster's holders lost, a range needs all its voters. */
-    private static boolean lacksQuorum(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
+    /** With most of a larger cluster's holders lost, every range stops. */
+    private static boolean lacksQuorum(SimCluster cluster, Set<Long> usable) {
         Set<Long> holders = cluster.everKnown().routes(Span.ALL).stream()
                 .flatMap(route -> route.range().getMembers().getVotersList().stream())
                 .map(Ids::nodeOf)
                 .collect(toSet());
         long left = holders.stream().filter(usable::contains).count();
-        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left)
-                && !range.getMembers().getVotersList().stream().map(Ids::nodeOf).allMatch(usable::contains);
+        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left);
     }
 
     private static boolean isLed(SimCluster cluster, RangeDescriptor range) {

@@ -261,7 +261,7 @@ public final class Recovery {
                 .count();
         // Of the disks that have had one name, a server counts only one.
         long names = servers.stream().map(Server::getName).distinct().count();
-        int terms = silent < MembershipLease.WHOLE_RANGE ? 1 : MembershipLease.WHOLE_RANGE_TERMS;
+        int terms = silent < MembershipLease.WHOLE_RANGE ? 1 : MembershipLease.WHOLE_LEAD_TERMS;
         return silent < 2 || names <= MembershipLease.SMALL_CLUSTER
                 ? completedFuture(null)
                 : session.sleep((long) (census.most(Survey::getPatienceMs) * 1e6 * terms * Clocks.DRIFT));
