@@ -23,6 +23,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.GeoCoordinate;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.args.GeoUnit;
 
@@ -49,6 +50,20 @@ class RedisClientsTest {
                 assertThat(jedis.geosearch(key, "Catania", 200, GeoUnit.KM)).hasSize(2);
                 assertThat(jedis.del(key)).isOne();
                 assertThat(jedis.zcard(key)).isZero();
+            }
+        }
+    }
+
+    /** Jedis sends a whole pipeline before it reads. These replies are 24 MB, and the commands far more than sockets hold. */
+    @Test
+    void aPipelineOfMillionsOfShortRepliesIsReadToItsEnd() {
+        int commands = 3_000_000;
+        try (Jedis jedis = jedis(RedisProtocol.RESP2)) {
+            for (int i = 0; i < commands; i++) {
+                jedis.getConnection().sendCommand(Protocol.Command.ECHO, Integer.toString(10 + i % 89));
+            }
+            for (int i = 0; i < commands; i++) {
+                assertThat(jedis.getConnection().getBulkReply()).isEqualTo(Integer.toString(10 + i % 89));
             }
         }
     }

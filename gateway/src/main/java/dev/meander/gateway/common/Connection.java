@@ -1,10 +1,12 @@
 package dev.meander.gateway.common;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.net.TlsHandler;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -263,7 +265,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
-    public final void send(Object message) {
+    @CanIgnoreReturnValue
+    public final ChannelFuture send(Object message) {
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {
@@ -271,7 +274,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
                 channel.flush();
             });
         }
-        channel.write(message).addListener(resetOnFailure);
+        return channel.write(message).addListener(resetOnFailure);
     }
 
     public final void closeWhenSent() {

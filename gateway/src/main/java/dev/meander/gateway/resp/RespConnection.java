@@ -14,7 +14,6 @@ import dev.meander.net.RemoteAddress;
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.Link.Access;
 import io.netty.channel.Channel;
-import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +29,6 @@ public final class RespConnection extends Connection {
     /** Bounds the commands that run at once. A heavier command runs alone. */
     static final int MAX_WEIGHT = 2048;
 
-    /** Many clients send a whole pipeline before they read, and would deadlock if the gateway stopped reading early. */
-    private static final WriteBufferWaterMark UNREAD_REPLIES = new WriteBufferWaterMark(16 << 20, 32 << 20);
-
     private static final int MAX_QUEUED_REPLIES = 4096;
     private static final AtomicLong IDS = new AtomicLong();
 
@@ -47,6 +43,7 @@ public final class RespConnection extends Connection {
     String name = "";
 
     private final Queue<Slot> slots = new ArrayDeque<>();
+    private final Outbox outbox = new Outbox(this);
     private Command.Kind runningKind = Command.Kind.READ;
     private int runningWeight;
     private boolean quitting;
@@ -66,7 +63,6 @@ public final class RespConnection extends Connection {
 
     public static void serve(Worker worker, Channel channel, DropsInDoubt drops) {
         RespConnection connection = new RespConnection(worker, channel, drops);
-        channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
         connection.install(new CommandDecoder(connection));
     }
 
@@ -113,7 +109,7 @@ public final class RespConnection extends Connection {
 
     @Override
     protected boolean busy() {
-        return !slots.isEmpty();
+        return !slots.isEmpty() || !outbox.isEmpty();
     }
 
     @Override
@@ -123,7 +119,7 @@ public final class RespConnection extends Connection {
 
     @Override
     protected boolean mayIdle() {
-        return access != null && (busy() || !holdsMemory());
+        return access != null && (!slots.isEmpty() || !holdsMemory());
     }
 
     @Override
@@ -220,8 +216,9 @@ public final class RespConnection extends Connection {
             release(next.reply.length);
             slots.remove();
         }
-        send(out.take(channel.alloc()));
+        outbox.send(out);
         if (quitting && slots.isEmpty()) {
+            outbox.sendGathered();
             closeWhenSent();
         }
     }
