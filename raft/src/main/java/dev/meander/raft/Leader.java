@@ -149,7 +149,8 @@ final class Leader {
 
     void spareHeartbeat(long replica) {
         Progress follower = find(replica);
-        if (follower != null && !follower.probing()) {
+        // A round's heartbeat or its reply may have been lost, and nothing else repeats them.
+        if (follower != null && !follower.probing() && Math.max(confirmed, follower.round) >= round) {
             follower.heartbeatDue = false;
         }
     }

@@ -53,7 +53,7 @@ public final class Raft {
         roles.heard(replica, ticksAgo);
     }
 
-    /** Takes back the heartbeat that the last tick made due, unless the follower's place in the log is unknown. */
+    /** Takes back the heartbeat that the last tick made due, unless the follower's place in the log is unknown or a round waits for it. */
     public void spareHeartbeat(long replica) {
         if (leading() != null) {
             leading().spareHeartbeat(replica);

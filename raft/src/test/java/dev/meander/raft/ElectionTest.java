@@ -175,6 +175,21 @@ class ElectionTest {
     }
 
     @Test
+    void aLostRoundIsRepeatedThoughHeartbeatsAreSpared() {
+        group.isolate(1);
+        long round = group.raft(1).confirm();
+        group.settle();
+        group.heal();
+
+        group.raft(1).tick();
+        group.raft(1).spareHeartbeat(2);
+        group.raft(1).spareHeartbeat(3);
+        group.settle();
+
+        assertThat(group.raft(1).confirmed()).isEqualTo(round);
+    }
+
+    @Test
     void replicasThatTimeOutTogetherElectInOneTerm() {
         for (long seed = 0; seed < 200; seed++) {
             Group fresh = new Group(3, voters(1, 2, 3), seed);
