@@ -2,31 +2,47 @@
 
 ## Found by
 
-A model trying to break the time that is kept while a zone is out. It showed on 0.3.0 too.
+A model trying to break the time that is kept while a zone is out. It showed on 0.3.0 too. Two more broke the first two fixes.
 
 ## How it showed
 
 Three servers of five were out. A fourth was paused for 20 s with both its clocks stopped. When the zone returned, 43 to 64 of 100 items with a time to live of 40 s went after 23 s.
+It also showed with one of three servers dead, for puts in the first second after the waking, and with none dead if the machine's reports went unanswered.
 
 ## Cause
 
-The machine saw no leap, and trusted bounds that were 20 s behind. With most servers reporting, the leader's next answer contradicts those. In an outage it can only pass on what the others have kept, and that was taken only by a server that had no time of its own.
+The machine saw no leap, and trusted bounds that were 20 s behind until the control range contradicted them. That came late, or in an outage never. A control leader that was paused ran all servers' readings on its own
+stopped clock, and so told the others the stale time too.
 
 ## Fix
 
-A server always takes the others' upper bound if it is over a second later than its own. Deadlines count from that bound, so they can only be late.
+No deadline is counted from bounds that have been carried across a pause.
 
-The next tester found the twin within five minutes: one of three servers dead, and another paused. Most servers report then, so no kept time was sent, and the bounds were too wide to contradict anything.
-The kept times now also go out whenever the wall clocks leave over 2 s in doubt. Taking the wide bounds' own upper end would have let one wrong wall clock stretch every deadline.
+- The causal clock shows the pause: at the first message from a server that has run on, it gains on the monotonic one (`Pauses`). The server then needs the time anew, as after a start.
+- A home hears from its majority after a write with `ttl_s` has arrived, and before it looks at the time. A leader whose peers could not elect is still the leader when it wakes, and may find the write before any other message.
+- The control range's leader drops its readings when it finds a pause of its own. Reports carry the causal clock, so it does before it answers one.
 
-**Open:** if all the surviving machines are paused together like this, nothing in reach knows the time, though they are a minority. They see what they would without a pause, so the only cure
-is to refuse every write with a time to live while most servers are out.
-Also open: puts in the seconds after one machine wakes, before its first report is answered. A tester lost 83 to 87 of 220 items early so. Left to try: a home counts a deadline only from a time that was confirmed since it took the lead.
+| Earlier attempt | What broke it |
+|---|---|
+| Take the others' upper bound whenever it is over a second later, while most servers are silent | One dead of three: most report, and their bounds are too wide to contradict anything. |
+| Send those kept times whenever the wall clocks leave over 2 s in doubt | Puts before the first answer. |
+
+Both remain, as the way by which a woken server learns the time in an outage. Asking the control range after each write's arrival would have put it on the path of every such write.
+Running the upper bound on the causal clock would have made items a day late after the rare start at which that clock leaps.
 
 ## Cost
 
-None.
+A write with `ttl_s` takes one more round trip between servers, without a sync. A woken server holds such writes for up to two reports, and refuses them while it cannot reach the control range.
+When the causal clock leaps, all servers do so.
 
 ## Test
 
-`WallClockTest.deadlinesCountFromTheLatestTimeThatAnyServerHasKeptWhileMostAreOut`. `ZoneOutageScenarioTest` has the pause of one survivor, and that of all as an expected failure.
+`PausedTimeScenarioTest`, and `ZoneOutageScenarioTest.norIfTheyArePutAsItWakes`.
+
+## Open: a home's majority is paused together, and hears from no other server
+
+That is so if all the survivors of an outage are paused. Take two histories: an item with 40 s to live is put and they are then paused for a minute, or they are paused and it is then put. In both the others then return.
+Every server sees the same in both. The item is overdue in the first and has 40 s left in the second, so any rule is early in one or late in the other, unless it refuses the put.
+
+Refusing means no `ttl_s` during any outage of most servers, since the survivors cannot tell whether they were paused. Being late means setting the whole cluster's time back to a minority's,
+and doing so before any returning server leads a home, which nothing orders. The expected failure is `ZoneOutageScenarioTest.norIfAllAre`.

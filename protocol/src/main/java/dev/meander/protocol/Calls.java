@@ -163,9 +163,13 @@ public final class Calls {
         }
     }
 
-    /** The requests that tell of what has become of a write, or of a lease. */
+    /** The requests that tell of what has become of a write or of a lease, and those whose answers tell the time. */
     private static boolean isCausal(MessageOrBuilder request) {
-        return request.hasPeer() || request.hasStep() || request.hasDropStep() || request.hasSnapshot();
+        return request.hasPeer()
+                || request.hasStep()
+                || request.hasDropStep()
+                || request.hasSnapshot()
+                || request.hasControl();
     }
 
     /** A server of 0.3.0 passes these on with whatever version their client has put in them. */

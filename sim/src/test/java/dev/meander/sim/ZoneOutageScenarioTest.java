@@ -63,8 +63,7 @@ class ZoneOutageScenarioTest {
 
     @Test
     void norIfTheyArePutAsItWakes() {
-        int left = leftAfterAPause("aaabc", 1, 1);
-        KnownIssue.shows("items left", () -> assertThat(left).as("items left").isEqualTo(ITEMS));
+        assertThat(leftAfterAPause("aaabc", 1, 1)).isEqualTo(ITEMS);
     }
 
     @Test

@@ -38,7 +38,7 @@ public record Services(
                 clock,
                 counters,
                 version,
-                new WallClock(loop),
+                new WallClock(loop, calls.causalClock()),
                 new SharedLock(),
                 new WitnessTokens());
     }

@@ -1,5 +1,6 @@
 package dev.meander.server.base;
 
+import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Message;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * What time it is, by the wall clocks of most servers, less their leaps. Only expiry depends on it. The control range's leader sends
  * bounds on the time, and between its messages they run on this server's monotonic clock, and slowly widen. No item
  * expires by this server's own wall clock. Any thread may read it, but {@link #isCurrent} is for the loop.
+ *
+ * <p>No deadline is counted from bounds that have been carried across one of the machine's {@link Pauses}, here or in
+ * the leader's survey. A home hears from its majority before it asks, so one of those that has run on is enough to show the pause.
  */
 public final class WallClock {
     /** How far from the truth most servers' wall clocks may be. */
@@ -42,9 +46,13 @@ public final class WallClock {
     }
 
     public final SavedTime saved;
+    public final Pauses pauses;
 
     private final Loop loop;
     private volatile @Nullable Bounds bounds;
+
+    /** When the bounds were asked for. */
+    private long askedNanos;
 
     /** This server's wall clock less its monotonic one, at the last look. */
     private long offsetMillis;
@@ -58,8 +66,9 @@ public final class WallClock {
     /** Since when it has been found not to be current. */
     private OptionalLong wantedNanos = OptionalLong.empty();
 
-    public WallClock(Loop loop) {
+    public WallClock(Loop loop, CausalClock causal) {
         this.loop = loop;
+        this.pauses = new Pauses(loop, causal);
         this.saved = new SavedTime(loop);
         this.offsetMillis = offsetMillis();
     }
@@ -74,9 +83,14 @@ public final class WallClock {
         Bounds fresh = new Bounds(earliest, new Bounds(earliest, latest, sinceNanos).at(now).latest, now);
         Bounds old = bounds == null ? null : bounds.at(now);
         boolean contradicted = old != null && (fresh.latest < old.earliest || old.latest < fresh.earliest);
-        if (old == null || contradicted || fresh.width() <= old.width()) {
+        boolean toldVaguely = latest - earliest > VAGUE_MILLIS;
+        if (old == null
+                || contradicted
+                || fresh.width() <= old.width()
+                || (!toldVaguely && pauses.anySince(askedNanos))) {
             bounds = fresh;
-            vague = latest - earliest > VAGUE_MILLIS;
+            askedNanos = sinceNanos;
+            vague = toldVaguely;
         }
         if (isCurrent()) {
             wantedNanos = OptionalLong.empty();
@@ -99,6 +113,7 @@ public final class WallClock {
             }
         } else {
             bounds = new Bounds(earliest, theirs, now);
+            askedNanos = sinceNanos;
             vague = false;
             doubtedUntilNanos = OptionalLong.of(now + SURVEY_NANOS);
             wantedNanos = isCurrent() ? OptionalLong.empty() : wantedNanos;
@@ -123,7 +138,10 @@ public final class WallClock {
     public boolean isCurrent() {
         watchForLeap();
         long ownMillis = loop.wallMicros() / 1000 - saved.memory().getLead().getLeadMs();
-        return bounds != null && !vague && (doubtedUntilNanos.isEmpty() || latestMillis() + LEAP_MILLIS >= ownMillis);
+        return !pauses.anySince(askedNanos)
+                && bounds != null
+                && !vague
+                && (doubtedUntilNanos.isEmpty() || latestMillis() + LEAP_MILLIS >= ownMillis);
     }
 
     /** While it is not current: for how long writes have been waiting for it. */

@@ -58,6 +58,9 @@ final class ClockSurvey {
     /** Servers that are silent and have no replica. Nothing waits for them, so they may never be heard of again. */
     private Set<Long> retired = Set.of();
 
+    /** No reading is older. */
+    private long clearedNanos;
+
     private long retiredNanos;
     private @Nullable Bounds agreed;
     private @Nullable Bounds keptByFew;
@@ -66,11 +69,16 @@ final class ClockSurvey {
         this.host = host;
         this.leaps = new Leaps(host);
         this.beganNanos = host.loop().nanos();
+        this.clearedNanos = beganNanos;
         this.retiredNanos = beganNanos;
     }
 
     /** The report's readings must refer to an answer of this survey. */
     void heard(Report report) {
+        forgetIfPaused();
+        if (host.wallClock().pauses.anySince(report.getTime().getLeaderNanos())) {
+            return;
+        }
         long node = report.getServer().getId();
         readings.put(node, bounds(report.getTime()));
         if (report.hasKeptTime()) {
@@ -94,6 +102,7 @@ final class ClockSurvey {
 
     /** Begins a reply with the time as of now. Its bounds are 0 while too few servers have been heard. */
     ReportReply.Builder answer() {
+        forgetIfPaused();
         long now = host.loop().nanos();
         if (agreed == null || now - agreed.nanos() > REUSE_NANOS) {
             agreed = agree(now);
@@ -113,6 +122,16 @@ final class ClockSurvey {
                     .setLatestMs(keptByFew.at(now).latest());
         }
         return reply;
+    }
+
+    /** All readings run on this machine's monotonic clock, so its pause leaves them behind. */
+    private void forgetIfPaused() {
+        if (host.wallClock().pauses.anySince(clearedNanos)) {
+            clearedNanos = host.loop().nanos();
+            List.of(readings, kept, carried, savedTimes).forEach(Map::clear);
+            agreed = null;
+            keptByFew = null;
+        }
     }
 
     private @Nullable Bounds agree(long nowNanos) {

@@ -98,6 +98,15 @@ final class Turn implements GroundCaller.Sender {
         departing = false;
         verdict = StepReply.Result.DONE;
         waitingNanos = home.services.loop().nanos();
+        if (next.write().getTtlMs() > 0) {
+            // If this machine has just woken, nothing else may have told it so before it counts the deadline.
+            home.hearMajority(() -> admit(next));
+        } else {
+            admit(next);
+        }
+    }
+
+    private void admit(Request next) {
         Failure refusal = home.log.admit();
         if (refusal != null) {
             refuseSoon(refusal);
@@ -138,7 +147,7 @@ final class Turn implements GroundCaller.Sender {
             if (!home.isCurrent()) {
                 home.end();
             } else if (home.services.wallClock().isCurrent()) {
-                begin(next);
+                admit(next);
             } else if (home.services.wallClock().awaitedNanos()
                     < home.services.map().failover().stallNanos() - TIME_REPLY_NANOS) {
                 awaitTime(next);

@@ -2,6 +2,7 @@ package dev.meander.server.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.ClockLead;
 import java.util.random.RandomGenerator;
@@ -10,12 +11,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WallClockTest implements Loop {
+    private final CausalClock causal = new CausalClock(this);
     private long wallMillis = 1_800_000_000_000L;
 
     @ParameterizedTest
     @ValueSource(longs = {-3_600_000, 0, 3_600_000})
     void aMachineThatHasSleptDoubtsItsTimeWhateverTheLead(long leadMillis) {
-        WallClock clock = new WallClock(this);
+        WallClock clock = new WallClock(this, causal);
         clock.learn(wallMillis - leadMillis, wallMillis - leadMillis, nanos());
         clock.remember(ClockLead.newBuilder().setLeadMs(leadMillis).build());
         assertThat(clock.isCurrent()).isTrue();
@@ -28,7 +30,7 @@ class WallClockTest implements Loop {
     /** With both its clocks stopped, it has seen no leap. */
     @Test
     void deadlinesCountFromTheLatestTimeThatAnyServerHasKeptWhileMostAreOut() {
-        WallClock clock = new WallClock(this);
+        WallClock clock = new WallClock(this, causal);
         clock.learn(wallMillis, wallMillis, nanos());
 
         clock.learnSecondHand(wallMillis, wallMillis + 20_000, nanos());

@@ -1,0 +1,109 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One machine is paused with both its clocks stopped, and items with a time to live are put as it wakes. */
+class PausedTimeScenarioTest {
+    private static final int TTL_SECONDS = 60;
+
+    /** Its peers cannot elect, so it still leads when it wakes, and finds the first puts waiting. */
+    @ParameterizedTest
+    @CsvSource({"1, aaabc, false", "2, aaabc, true", "3, abc, false", "4, abc, true", "5, aaabc, true", "6, abc, true"})
+    void noneExpiresEarlyAfterAnOutage(long seed, String zones, boolean leadsControl) {
+        Stage stage = Stage.inZones(seed, zones);
+        int out = zones.length() - 2;
+        Machine sleeper = stage.cluster.machines.get(out);
+        stage.populate(1);
+        List<Runnable> returns = stage.cluster.machines.subList(0, out).stream()
+                .map(Machine::pause)
+                .toList();
+        stage.world.runFor(10 * SECONDS);
+        stage.lead(Key.CONTROL, leadsControl ? sleeper : stage.cluster.machines.getLast());
+        stage.world.runFor(5 * SECONDS);
+        stage.lead(bike(1).stored().homeKey(), sleeper);
+
+        Runnable wake = sleeper.computer.suspend();
+        stage.world.runFor(30 * SECONDS);
+        wake.run();
+
+        assertNoneGoesEarly(stage, () -> returns.forEach(Runnable::run));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void norIfItsReportsGetNoAnswer(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        Machine sleeper = stage.cluster.machines.get(1);
+        stage.populate(1);
+        stage.lead(Key.CONTROL, stage.cluster.machines.getLast());
+        stage.world.runFor(5 * SECONDS);
+        long node = sleeper.host().self().getId();
+        stage.cluster.network.setCensor(
+                message -> message.getControlReply().getReport().getServer().getId() == node
+                        ? message.toBuilder().setCall(0).build()
+                        : message);
+
+        Runnable wake = sleeper.computer.suspend();
+        stage.world.runFor(30 * SECONDS);
+        wake.run();
+        stage.world.runFor(3 * SECONDS);
+        stage.lead(bike(1).stored().homeKey(), sleeper);
+
+        assertNoneGoesEarly(stage, () -> stage.cluster.network.setCensor(message -> message));
+    }
+
+    /** Puts for 4 s, some of which may be refused. Once the cluster is whole none must be, and all must go in time. */
+    private static void assertNoneGoesEarly(Stage stage, Runnable heal) {
+        stage.client.onFailure(_ -> {});
+        long began = stage.world.now();
+        List<Integer> saved = new ArrayList<>();
+        IntStream.rangeClosed(1, 80).forEach(number -> {
+            stage.client.write(List.of(put(stage, number)), outcomes -> {
+                if (outcomes.getFirst().error() == null) {
+                    saved.add(number);
+                }
+            });
+            stage.world.runFor(50 * MILLIS);
+        });
+        stage.world.runFor(5 * SECONDS);
+        heal.run();
+        stage.world.runFor(5 * SECONDS);
+        assertThat(stage.client.writeNow(put(stage, 0)).error()).isNull();
+
+        // The simulated clocks' rates are off by up to 2.5%.
+        stage.world.runFor(began + (TTL_SECONDS - 2) * SECONDS - stage.world.now());
+        assertThat(ids(stage))
+                .contains(bike(0).id())
+                .containsAll(saved.stream().map(number -> bike(number).id()).toList());
+        stage.world.runFor(25 * SECONDS);
+        assertThat(ids(stage)).isEmpty();
+    }
+
+    private static Edit put(Stage stage, int number) {
+        Details details = new Details(null, Map.of(), 1000L * TTL_SECONDS, List.of());
+        return new Edit(bike(number), stage.town.place(), 0, Condition.NONE, details);
+    }
+
+    private static List<String> ids(Stage stage) {
+        var result = stage.client.readNow(Question.search(stage.town.whole()));
+        assertThat(result.error()).isNull();
+        return result.hits().stream().map(hit -> hit.item().id()).toList();
+    }
+}
