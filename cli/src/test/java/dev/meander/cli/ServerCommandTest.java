@@ -150,6 +150,29 @@ class ServerCommandTest {
         assertThat(dir.resolve(name + ".log")).content().contains(saying).doesNotContain("\tat ");
     }
 
+    /** To open a named pipe blocks until somebody opens its other end. */
+    @Test
+    void aServerWhoseDiskHangsExitsWithZeroAfterSigterm() throws IOException, InterruptedException {
+        String address = freeAddress();
+        Process server = server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
+        meander("status", "--wait=90", "--join=" + address).ok();
+        List<String> mkfifo = new ArrayList<>(List.of("mkfifo"));
+        for (int run = 1; run < 200; run++) {
+            mkfifo.add(dir.resolve("a/data/runs/" + run + ".run").toString());
+        }
+        new ProcessBuilder(mkfifo).redirectError(Redirect.DISCARD).start().waitFor();
+        meander("put", "x", 1, 2, "kept", "--join=" + address).ok();
+        while (!Files.readString(dir.resolve("a.log")).contains("the disk has stopped")) {
+            Thread.sleep(100);
+        }
+
+        server.destroy();
+        assertThat(server.waitFor()).isZero();
+        server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
+        meander("status", "--wait=90", "--join=" + address).ok();
+        assertThat(meander("get", "x", "--raw", "--join=" + address).ok().out()).isEqualTo("kept");
+    }
+
     private Process server(String name, String... options) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -1,5 +1,6 @@
 package dev.meander.launch;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.launch.MetricsServer.Reading;
 import dev.meander.launch.RunningNode.End;
 import dev.meander.launch.RunningNode.Fate;
@@ -33,6 +34,9 @@ public final class ServerProcess extends Daemon {
     private static final int MAX_REBUILDS = 3;
 
     private static final Duration SOUND_AFTER = Duration.ofMinutes(1);
+
+    /** For the work that the disk has in hand, once a stopping server has handed over. */
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(3);
 
     @Option(
             names = {"--dir", "--data"},
@@ -128,6 +132,11 @@ public final class ServerProcess extends Daemon {
         if (node != null) {
             log.info("Handing over to the other servers");
             node.stop();
+            node.ended.join();
+            // The main thread halts before this, unless it waits for the disk. All that was acknowledged is synced.
+            Uninterruptibles.sleepUninterruptibly(DISK_PATIENCE);
+            log.warn("Stopped without waiting for the disk, which is busy or hangs");
+            Runtime.getRuntime().halt(0);
         }
     }
 
