@@ -3,6 +3,7 @@ package dev.meander.client.internal.read;
 import static dev.meander.protocol.RequestLimits.MAX_PLACES;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Replicas.Plan;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single keys of the ground, for as long as any is unsettled. */
@@ -85,10 +87,15 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
 
     /** A server has answered, and the item had gone. If the time runs out soon after that, no range is to blame. */
     final void missed(ItemName name) {
+        missed(() -> Errors.onLoop(ErrorCode.UNAVAILABLE, "the time ran out while " + name + " kept moving on"));
+    }
+
+    /** A server has answered without the item. That is the reason to give if the time runs out soon after. */
+    final void missed(Supplier<MeanderException> reason) {
         long soonNanos = cluster.loop.nanos() + options.timeout().toNanos() / 2;
         scope.reword(
                 error -> error.code() == ErrorCode.UNAVAILABLE && nanosLeft() <= 0 && cluster.loop.nanos() < soonNanos
-                        ? Errors.onLoop(ErrorCode.UNAVAILABLE, "the time ran out while " + name + " kept moving on")
+                        ? reason.get()
                         : error);
     }
 

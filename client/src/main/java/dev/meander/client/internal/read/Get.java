@@ -2,10 +2,13 @@ package dev.meander.client.internal.read;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Operation;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
@@ -45,7 +48,7 @@ public final class Get extends Operation {
     @Override
     protected void advance() {
         if (nanosLeft() <= 0) {
-            fail(Errors.onLoop(ErrorCode.UNAVAILABLE, name + " was never where its home said it was"));
+            fail(Errors.onLoop(ErrorCode.UNAVAILABLE, "the time ran out before " + name + " was found"));
             return;
         }
         LocateRequest request =
@@ -70,6 +73,8 @@ public final class Get extends Operation {
                     found = itemOf(want, fetched, true);
                     if (found == null && fetched.hasNote()) {
                         missed(name);
+                    } else if (found == null) {
+                        missed(() -> notArrived(want.key));
                     }
                     return true;
                 }
@@ -92,6 +97,15 @@ public final class Get extends Operation {
             fetch.want(name, reply.getPlaces(0));
             fetch.resume();
         }
+    }
+
+    private MeanderException notArrived(Key key) {
+        Route route = cluster.map.route(key);
+        String ground =
+                route == null ? "the ground" : "ground range " + route.range().getId();
+        return Errors.onLoop(
+                ErrorCode.UNAVAILABLE,
+                "the time ran out while " + ground + " had yet to take the latest write of " + name);
     }
 
     private void fetched(@Nullable WireItem found) {

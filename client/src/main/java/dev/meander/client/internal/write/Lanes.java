@@ -80,6 +80,13 @@ final class Lanes {
         return lane(route).search;
     }
 
+    /** If so, a write that was never sent has waited for room, and not for the home. */
+    boolean hasLeader(Route route, long now) {
+        Lane lane = lane(route);
+        Peer peer = lane.search.next(route, now);
+        return peer != null && peer.isFresh(now) && !lane.leaderless && cluster.reachesMajority(route);
+    }
+
     void drain(long now) {
         waiting.removeIf(lane -> drain(lane, now));
     }

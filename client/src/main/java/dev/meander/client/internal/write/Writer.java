@@ -215,12 +215,11 @@ public final class Writer implements Lanes.Owner {
     }
 
     private void expire(PendingWrite pending, @Nullable Route route, long now) {
-        Peer leader = route == null ? null : lanes.search(route).next(route, now);
         if (pending.inDoubt) {
             order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, pending.refusal);
         } else if (pending.misstamped) {
             order.fail(pending, ErrorCode.UNAVAILABLE, pending.refusal);
-        } else if (pending.overloaded || (pending.stamp == 0 && leader != null && leader.isFresh(now))) {
+        } else if (pending.overloaded || (pending.stamp == 0 && route != null && lanes.hasLeader(route, now))) {
             order.fail(pending, ErrorCode.OVERLOADED, "the cluster had no room for the write within the timeout");
         } else {
             refuse(pending, cluster.unavailable(route, pending.refusal));

@@ -1,0 +1,19 @@
+# Calls with a short timeout gave the wrong reason for failing
+
+**Found by** a model testing the clients, and one testing the core under faults.
+
+**How it showed.** With a timeout of 0.7 s and two servers away, writes ended `overloaded`: 386 of the first 1,000 in the simulator. And a get failed with "was never where its home said it was", which reads like a lost item.
+
+**Cause.** A write that timed out unsent was called overloaded if the next server to ask had just been heard from. While a home has no leader, that is any surviving follower, and the writes wait behind the one that
+looks for the leader. The get had found a write that its home had logged and its ground had yet to take, and had asked again until its time was up.
+
+**Fix.** An unsent write is overloaded only if its home has a leader and a majority in reach (`Lanes.hasLeader`). The get says which range has yet to take the write.
+
+**No bug: a get waits for a logged write of its item.** It fails if the range that the item is moving to has no majority, though the home and the old ground are alive. That range is then the item's ground: it may have stored the
+write and shown it to an earlier get, so the old state would be stale. Nor can the home give the new state, whose version changes if that range refuses it as below its floor. Once the item has arrived, the home answers by itself.
+
+**Left as it is.** A home needs up to 0.4 s to ask all of a range's replicas before it refuses a write. One that is sent with less time left, as behind another write of its item, ends `outcome_unknown`.
+
+**Cost.** None.
+
+**Test.** `ShortTimeoutScenarioTest`. Its get failed before, and its writes ended `overloaded` in each of the six cases.

@@ -1,0 +1,75 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.Stage.key;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Outcome;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A timeout that is shorter than a failover ends calls early, and must not change the reason that they are given. */
+class ShortTimeoutScenarioTest {
+    @ParameterizedTest
+    @CsvSource({"1,3,false,1000", "2,3,true,20", "3,5,false,20", "4,5,true,1000", "5,6,true,20", "6,6,false,5"})
+    void writesThatLackAMajorityAreNotCalledOverloaded(long seed, int servers, boolean paused, int items) {
+        Stage stage = new Stage(seed, servers, Map.of());
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(700)));
+        var place = stage.town.place();
+        assertThat(hasty.writeNow(Edit.put(bike(0), place)).error()).isNull();
+        for (Machine machine : stage.cluster
+                .holders(stage.cluster.rangeOf(key(bike(0), place)))
+                .subList(0, 2)) {
+            if (paused) {
+                var _ = machine.pause();
+            } else {
+                machine.stop(false);
+            }
+        }
+
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 0; i < 2000; i++) {
+            hasty.write(List.of(Edit.put(bike(i % items), place)), outcomes::addAll);
+            stage.world.runFor(5 * MILLIS);
+        }
+        stage.world.runFor(2 * SECONDS);
+
+        assertThat(outcomes.stream().map(outcome -> outcome.error().code()).distinct())
+                .contains(ErrorCode.UNAVAILABLE)
+                .doesNotContain(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void aGetThatWaitsForAWriteOfItsItemNamesTheRangeThatHasYetToTakeIt() {
+        Stage stage = new Stage(1, 3, Map.of());
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(400)));
+        Point place = stage.town.place();
+        assertThat(hasty.writeNow(Edit.put(bike(0), place)).error()).isNull();
+        Machine groundLeader = stage.cluster.machines.getFirst();
+        stage.lead(key(bike(0), place), groundLeader);
+        stage.lead(bike(0).stored().homeKey(), stage.cluster.machines.getLast());
+        stage.put(bike(0), place);
+
+        var _ = groundLeader.pause();
+        stage.client.write(List.of(Edit.put(bike(0), place)), _ -> {});
+        stage.world.runFor(50 * MILLIS);
+
+        assertThat(hasty.readNow(Question.get(bike(0))).error())
+                .hasMessage(
+                        "the time ran out while ground range %d had yet to take the latest write of bikes/b0",
+                        stage.cluster.rangeOf(key(bike(0), place)).getId());
+    }
+}
