@@ -12,7 +12,15 @@ from then on cannot refuse it. After 4.5 s it answers that the write is in doubt
 of its work, and it cannot tell that they are too many until it moves. No rule that keeps the second promise meets the third there. The rest, up to 6 s, comes from letting a queue double after a stall, without which
 a server's death [refused writes](../admission.md). Likewise 80,000 writes taken whole are 16 s of work.
 
-The doubt is not forced. A home could log only as many writes as their ground has lately finished, and keep the others where it can still refuse them. That is a new queue for each range before the log, and
-was not tried. [Credits from the receiver](../admission.md#credits-from-the-receiver-lost), the nearest attempt, made a surge slower.
+**The attempt.** A server logged only as many writes for a ground range as that had finished in the last second, and 2,048 at least. It held the others before the log, and refused those that had waited too long.
+
+| Held for at most | In doubt, of about 200,000 | A burst of 30,000 single puts, which is 6 s of work |
+|---|---|---|
+| Nothing is held, as today | 65,791 | All saved |
+| 3.5 s | 5,884 | Not run |
+| 2 s | 14,482 | 14,360 refused |
+
+It was not kept. It breaks the promise about bursts, and leaves doubt: a client gives an attempt 4 s, and no later refusal can clear one that got no answer. A whole fix needs the request to say how long its client waits,
+so that the home can hold a write for that long and refuse it just in time. [Credits from the receiver](../admission.md#credits-from-the-receiver-lost) made a surge slower.
 
 **Test.** `StormScenarioTest` and `AdmissionTest.anOverloadThatBeginsWithAStallHasWritesWaitTwoSecondsAtMost` are expected to fail on these points.

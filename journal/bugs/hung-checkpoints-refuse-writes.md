@@ -24,7 +24,20 @@ Under heavy writes, a checkpoint of over 2 s moves leaders to peers with quick d
 ## Still open
 
 A load that fills the whole room in under 2 s is refused until the handover: 132 of 600 simulated writes at 25 MB/s with heaps of 200 MB, and 40 at half that rate.
-Holding them would take memory that the server does not have. Handing over as soon as the room is full would pass ranges round among servers that are merely overloaded, and was not tried.
+Holding them would take memory that the server does not have. A follower whose checkpoints hang does the same, since it leads homes, and writes wait for its lease.
+
+Three earlier handovers were tried. Each figure is of writes refused among 600, in one simulated run:
+
+| Rule | Leader, 25 MB/s | 8 MB/s | Follower, 25 MB/s | 8 MB/s |
+|---|---|---|---|---|
+| The present one | 132 | 13 | 165 | 17 |
+| Once the room is full and the checkpoint has taken 0.5 s | 109 | 1 | 129 | 5 |
+| Once it is half full and the checkpoint has taken a tick | 178 | 0 | 24 | 0 |
+| That, and it gets no more leases | 10 | 0 | 46 | 0 |
+| For comparison, the leader loses power | 52 | 0 | | |
+
+None ends the refusals, and none was kept. The last two would have a sound server under a heavy import give up its leads, and the last its leases too, at every long checkpoint. And at 25 MB/s no rule can:
+writes wait over a second for the lease of a replica that applies nothing, which is twice what such a heap has for writes in progress.
 
 ## Test
 
