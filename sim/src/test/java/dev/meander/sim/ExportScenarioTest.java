@@ -50,6 +50,24 @@ class ExportScenarioTest {
     }
 
     @Test
+    void itGetsOnBesideWritesThoughEveryCheckpointTakesSeconds() {
+        Stage slow = new Stage(1, 3, Map.of());
+        slow.populate(50);
+        slow.cluster.machines.forEach(machine -> machine.drive.checkpointNanos = 4000 * MILLIS);
+        for (int i = 0; i < 600; i++) {
+            Edit edit = Edit.put(bike(i % 50), slow.town.place());
+            slow.world.after(i * 100L * MILLIS, () -> slow.client.write(List.of(edit), _ -> {}));
+        }
+        slow.world.runFor(5000 * MILLIS);
+
+        for (int i = 0; i < 3; i++) {
+            SimClient.Result export = slow.client.readNow(Question.export(List.of()));
+            assertThat(export.error()).isNull();
+            assertThat(export.hits()).hasSize(50);
+        }
+    }
+
+    @Test
     void itPassesOverAServerThatCannotCheckpoint() {
         stage.populate(50);
         for (Machine stuck : stage.cluster.machines) {

@@ -54,6 +54,26 @@ class HungDiskScenarioTest {
     }
 
     @Test
+    void anIdleServerWhoseReadsHangIsAProblemUntilTheyEnd() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), PLACE);
+        Machine hung = stage.leader(key(bike(0), PLACE));
+        hung.drive.readNanos = 5 * SECONDS;
+        stage.world.runFor(30 * SECONDS);
+        assertThat(stage.problems()).isEmpty();
+
+        hung.drive.readNanos = 1000 * SECONDS;
+        stage.world.runFor(20 * SECONDS);
+        assertThat(hung.host().diskHangs()).isTrue();
+        assertThat(stage.problems()).anyMatch(problem -> problem.contains(hung.toString()));
+
+        hung.drive.readNanos = 0;
+        stage.world.runFor(5 * SECONDS);
+        assertThat(stage.problems()).isEmpty();
+        stage.finish();
+    }
+
+    @Test
     void aServerWhoseSyncsHangIsAProblemAndIsRepairedAround() {
         Stage stage = new Stage(1, 6, Map.of());
         stage.put(bike(0), PLACE);

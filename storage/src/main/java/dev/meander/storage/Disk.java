@@ -93,6 +93,9 @@ public interface Disk extends BlockGuide {
      */
     <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged);
 
+    /** As {@link #read}, but it waits for no checkpoint: it sees those that are durable, and none asked for later. */
+    <T extends RowReader> void readDurable(Span span, T reader, Consumer<T> done, Runnable damaged);
+
     /** The span as the checkpoints asked for so far leave it. */
     View view(Span span);
 
@@ -112,6 +115,9 @@ public interface Disk extends BlockGuide {
      * until {@link Changes#deleteRows} has erased them. All other keys are unharmed.
      */
     void onDamage(Consumer<Span> listener);
+
+    /** A number for the read that the scrub is waiting for, or 0 if there is none. No two reads have the same. */
+    long scrubRead();
 
     /** False while free space is below the reserve, or work is waiting for space. */
     boolean hasRoom();

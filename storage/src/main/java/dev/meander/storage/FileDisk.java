@@ -206,6 +206,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public <T extends RowReader> void readDurable(Span span, T reader, Consumer<T> done, Runnable damaged) {
+        store.readDurable(span, reader, () -> done.accept(reader), damaged);
+    }
+
+    @Override
     public View view(Span span) {
         return store.view();
     }
@@ -241,6 +246,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void onDamage(Consumer<Span> listener) {
         workers.onStoreThread(() -> store.onDamage(listener));
+    }
+
+    @Override
+    public long scrubRead() {
+        return store.scrubRead();
     }
 
     @Override

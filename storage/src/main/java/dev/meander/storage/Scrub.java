@@ -23,8 +23,16 @@ final class Scrub {
     private long id;
     private int block;
 
+    private long reads;
+    private volatile long readUnderWay;
+
     Scrub(long nowNanos) {
         passNanos = nowNanos - LEAST_PASS_NANOS;
+    }
+
+    /** On any thread. See {@link Disk#scrubRead}. */
+    long readUnderWay() {
+        return readUnderWay;
     }
 
     /** The runs remember their bad blocks. Returns whether it has met a run whose index has decayed. */
@@ -49,14 +57,17 @@ final class Scrub {
             block = run.id == id ? block : 0;
             id = run.id;
             for (; left > 0 && block < run.blocks(); block++) {
+                readUnderWay = ++reads;
                 left -= read(run);
             }
             if (block == run.blocks()) {
+                readUnderWay = ++reads;
                 decayed |= run.hasIndexDecayed();
                 id++;
                 block = 0;
             }
         }
+        readUnderWay = 0;
         return decayed;
     }
 

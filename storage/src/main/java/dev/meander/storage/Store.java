@@ -153,21 +153,37 @@ final class Store {
     void readStored(List<Span> spans, Disk.RowReader reader, Runnable done, Runnable damaged) {
         workers.readBlocks(() -> {
             spans.stream().filter(Span.GROUND::overlaps).forEach(_ -> sweep.countRead());
-            CommittedRuns held = committed;
-            while (!held.enter()) {
-                held = committed;
-            }
-            boolean whole = held.runs.read(spans, reader, false).isEmpty();
-            held.leave();
-            if (whole) {
-                reporter.deliver(List.of(done));
-            } else {
-                workers.onStoreThread(() -> {
-                    reportDamage();
-                    reporter.deliver(List.of(damaged));
-                });
-            }
+            readAndLeave(enterLatest(), spans, reader, done, damaged);
         });
+    }
+
+    /** As {@link #read}, but on any thread, and of the commit that is the latest now. */
+    void readDurable(Span span, Disk.RowReader reader, Runnable done, Runnable damaged) {
+        CommittedRuns held = enterLatest();
+        workers.read(() -> readAndLeave(held, List.of(span), reader, done, damaged));
+    }
+
+    private CommittedRuns enterLatest() {
+        CommittedRuns held = committed;
+        while (!held.enter()) {
+            held = committed;
+        }
+        return held;
+    }
+
+    private void readAndLeave(
+            CommittedRuns held, List<Span> spans, Disk.RowReader reader, Runnable done, Runnable damaged)
+            throws IOException {
+        boolean whole = held.runs.read(spans, reader, false).isEmpty();
+        held.leave();
+        if (whole) {
+            reporter.deliver(List.of(done));
+        } else {
+            workers.onStoreThread(() -> {
+                reportDamage();
+                reporter.deliver(List.of(damaged));
+            });
+        }
     }
 
     /** Takes the scrub's next step, unless the last one is still under way. */
@@ -184,6 +200,11 @@ final class Store {
                 }
             });
         }
+    }
+
+    /** On any thread. */
+    long scrubRead() {
+        return scrub.readUnderWay();
     }
 
     /** Starts the merges that are due and fit on the disk. */

@@ -66,6 +66,13 @@ final class Workers {
         run(reads, work, outcome);
     }
 
+    /** From any thread. */
+    void read(Reporter.Work work) {
+        if (!reporter.stopped()) {
+            reads.execute(() -> reporter.guard(work));
+        }
+    }
+
     /** The outcome runs on the store's thread. */
     <T> void inBackground(Callable<T> work, Outcome<T> outcome) {
         run(upkeep, work, outcome);

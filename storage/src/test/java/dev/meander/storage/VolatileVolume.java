@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,9 @@ final class VolatileVolume {
         /** Each is atomic. An empty value removes its name. */
         final List<Map<String, Optional<Node>>> unsynced = new ArrayList<>();
     }
+
+    /** The reads of merges and of the scrub wait for this. */
+    volatile CompletableFuture<?> readable = CompletableFuture.completedFuture(null);
 
     private final Path root;
     private final Random random;

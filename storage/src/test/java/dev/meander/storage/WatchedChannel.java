@@ -67,6 +67,9 @@ final class WatchedChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer into, long position) throws IOException {
+        if (Thread.currentThread().getName().startsWith("disk-merge")) {
+            volume.readable.join();
+        }
         return real.read(into, position);
     }
 

@@ -97,7 +97,6 @@ public final class HomeReads {
         replicas.persistence()
                 .readSaved(
                         home,
-                        0,
                         new Span(from, end),
                         new RowSearch(wanted, most),
                         search -> finish.accept(search.finish(state, end)),

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
  * Gives an export the ground's rows straight from the checkpoint, so it costs the loop next to nothing, and pushes nothing
  * out of memory. The checkpoint lags behind the log. So the first page of a range is asked under a lease, and the index
  * that the replica has applied then is one that any replica's checkpoint must reach to give that page or a later one.
+ * A refusal names that index too: a slow checkpoint would never catch up with one that is taken anew at each attempt.
  */
 public final class ScanService {
     /** Each holds a page in memory, and a thread of the disk. */
@@ -61,16 +62,22 @@ public final class ScanService {
                 scans--;
                 reply.accept(answer);
             });
+            Failure.Builder late = Wire.failure(Failure.Code.MISROUTED, "the server's disk is behind").toBuilder();
             services.loop()
                     .schedule(
                             PATIENCE_NANOS,
-                            () -> once.accept(Wire.failed(Failure.Code.MISROUTED, "the server's disk is behind")));
+                            () -> once.accept(Message.newBuilder().setFailure(late)));
             // One round trip for each range is little to an export, and spares it the witnesses.
-            begin(request, arrival.needingNewLease(), true, once);
+            begin(request, arrival.needingNewLease(), true, late, once);
         }
     }
 
-    private void begin(ScanRequest request, Arrival arrival, boolean mayWait, Consumer<Message.Builder> reply) {
+    private void begin(
+            ScanRequest request,
+            Arrival arrival,
+            boolean mayWait,
+            Failure.Builder late,
+            Consumer<Message.Builder> reply) {
         Span asked = Wire.span(request.getSpan());
         Runnable refuse = () -> reply.accept(Message.newBuilder().setFailure(replicas.notHere(asked.start())));
         Replica replica = replicas.owning(asked.start());
@@ -83,16 +90,17 @@ public final class ScanService {
         boolean first = request.getRange() != replica.id();
         if (first && !arrival.isCoveredBy(replica.leaseEndNanos(), replica.leaseNanos())) {
             if (mayWait) {
-                awaitLease(replica, arrival, () -> begin(request, arrival, false, reply));
+                awaitLease(replica, arrival, () -> begin(request, arrival, false, late, reply));
             } else {
                 refuse.run();
             }
             return;
         }
         long index = first ? replica.applied() : request.getIndex();
+        late.getAwaitedBuilder().setRange(replica.id()).setIndex(index);
         Span span = asked.intersect(replica.span());
         replicas.persistence()
-                .readSaved(
+                .readSince(
                         replica,
                         index,
                         span,

@@ -2,6 +2,7 @@ package dev.meander.server.range;
 
 import java.util.LinkedHashSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Says for how many ticks each kind of the disk's work, other than the log's, has been standing still. */
 final class DiskWork {
@@ -14,14 +15,26 @@ final class DiskWork {
     final Queue checkpoints = new Queue(true);
 
     private final BooleanSupplier checkpointIsUrgent;
+    private final LongSupplier scrubRead;
     private long ticks;
+    private long lastScrubRead;
+    private long scrubTicks;
 
-    DiskWork(BooleanSupplier checkpointIsUrgent) {
+    DiskWork(BooleanSupplier checkpointIsUrgent, LongSupplier scrubRead) {
         this.checkpointIsUrgent = checkpointIsUrgent;
+        this.scrubRead = scrubRead;
     }
 
     void tick() {
         ticks++;
+        long read = scrubRead.getAsLong();
+        scrubTicks = read != 0 && read == lastScrubRead ? scrubTicks + 1 : 0;
+        lastScrubRead = read;
+    }
+
+    /** The scrub's are the only reads of a server whose ranges are all in memory. */
+    long scrubTicks() {
+        return scrubTicks;
     }
 
     /** The wait for a checkpoint without which writes will soon stop, or 0. */

@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.SavedTime;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
@@ -45,6 +46,12 @@ public final class Persistence implements ReplicaHost.Store {
 
     private record Waiter(long number, Runnable task) {}
 
+    private record Saved(long index, Span span) {}
+
+    private interface Read<T> {
+        void begin(Span span, T reader, Consumer<T> done, Runnable damaged);
+    }
+
     private final Services services;
     private final ReplicaTable table;
     private final RollbackDetector rollback;
@@ -52,12 +59,12 @@ public final class Persistence implements ReplicaHost.Store {
 
     private final Disk disk;
     private final Heap heap;
-    final DiskWork work = new DiskWork(this::isCheckpointUrgent);
+    final DiskWork work;
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
 
-    /** By range: what its replica had applied at the last durable checkpoint, of those since the server started. */
-    private final Map<Long, Long> savedIndexes = new HashMap<>();
+    /** By range: its replica at the last durable checkpoint, of those since the server started. */
+    private final Map<Long, Saved> savedReplicas = new HashMap<>();
 
     private Changes changes = new Changes();
     private List<Runnable> onDurable = new ArrayList<>();
@@ -97,6 +104,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.flushSoon = flushSoon;
 
         this.disk = disk;
+        this.work = new DiskWork(this::isCheckpointUrgent, disk::scrubRead);
         this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
         services.wallClock().saved.restore(saved.getTime());
@@ -186,7 +194,7 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     void removed(Replica replica) {
-        savedIndexes.remove(replica.id());
+        savedReplicas.remove(replica.id());
         changes.deleteRecord(replica.id());
         pending.removed(replica.id(), changes);
         changes.putRecord(-replica.id(), Longs.toByteArray(replica.self()));
@@ -233,12 +241,13 @@ public final class Persistence implements ReplicaHost.Store {
         if (replica.unsaved) {
             checkpoint();
         }
-        readTimed(span, reader, done, damaged);
+        readTimed(disk::read, span, reader, done, damaged);
     }
 
-    private <T extends Disk.RowReader> void readTimed(Span span, T reader, Consumer<T> done, Runnable damaged) {
+    private <T extends Disk.RowReader> void readTimed(
+            Read<T> read, Span span, T reader, Consumer<T> done, Runnable damaged) {
         DiskWork.Queue.Job job = work.longReads.begin();
-        disk.read(
+        read.begin(
                 span,
                 reader,
                 whole -> {
@@ -270,20 +279,36 @@ public final class Persistence implements ReplicaHost.Store {
         checkpoint();
     }
 
-    /** Reads some of a replica's rows as they were at this index of its log or later, unless it has none such. */
+    /** Reads some of a replica's rows as the checkpoints asked for so far leave them, unless it has none such. */
     public <T extends Disk.RowReader> void readSaved(
-            Replica replica, long index, Span span, T reader, Consumer<T> done, Runnable failed) {
-        if (replica.status != Replica.Status.ACTIVE
-                || replica.isQuarantined()
-                || replica.applied() < index
-                || !replica.span().intersect(span).equals(span)) {
+            Replica replica, Span span, T reader, Consumer<T> done, Runnable failed) {
+        if (holds(replica, span)) {
+            readTimed(disk::read, span, reader, done, failed);
+        } else {
             failed.run();
-        } else if (savedIndexes.getOrDefault(replica.id(), 0L) >= index) {
-            readTimed(span, reader, done, failed);
+        }
+    }
+
+    /** Likewise, as they were at this index of its log or later. It waits for no checkpoint but the first that has them. */
+    public <T extends Disk.RowReader> void readSince(
+            Replica replica, long index, Span span, T reader, Consumer<T> done, Runnable failed) {
+        Saved saved = savedReplicas.get(replica.id());
+        if (!holds(replica, span) || replica.applied() < index) {
+            failed.run();
+        } else if (saved != null
+                && saved.index >= index
+                && saved.span.intersect(span).equals(span)) {
+            readTimed(disk::readDurable, span, reader, done, failed);
         } else {
             changed(replica);
-            checkpointSoon(() -> readSaved(replica, index, span, reader, done, failed));
+            whenDurable(changes.number(), () -> readSince(replica, index, span, reader, done, failed));
         }
+    }
+
+    private static boolean holds(Replica replica, Span span) {
+        return replica.status == Replica.Status.ACTIVE
+                && !replica.isQuarantined()
+                && replica.span().intersect(span).equals(span);
     }
 
     void tick(long nowNanos) {
@@ -353,7 +378,7 @@ public final class Persistence implements ReplicaHost.Store {
     /** Peers know an old disk by its count of log syncs, so one must come between a freeze's checkpoint and its report. */
     private void saved(Replica replica, RangeDescriptor range, long index) {
         if (replica.status != Replica.Status.REMOVED) {
-            savedIndexes.put(replica.id(), index);
+            savedReplicas.put(replica.id(), new Saved(index, Wire.span(range)));
         }
         if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
             log(replica, RaftState.getDefaultInstance(), () -> {

@@ -88,6 +88,6 @@ final class Syncs {
     }
 
     private long longWorkTicks() {
-        return Math.max(work.longReads.waitedTicks(), work.checkpoints.waitedTicks());
+        return Math.max(Math.max(work.longReads.waitedTicks(), work.scrubTicks()), work.checkpoints.waitedTicks());
     }
 }

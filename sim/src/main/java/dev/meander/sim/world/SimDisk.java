@@ -28,6 +28,8 @@ public final class SimDisk implements Disk {
         public long readNanos;
         /** No checkpoint is written while this is set, though the log is. */
         public boolean checkpointsHang;
+        /** Added to the time that each checkpoint takes. */
+        public long checkpointNanos;
         /** How many rows make a block. */
         public int blockRows = 3;
 
@@ -113,6 +115,7 @@ public final class SimDisk implements Disk {
     private long appended;
     private long synced;
     private long lastRead;
+    private long lastCheckpoint = Long.MIN_VALUE;
     private boolean failed;
     private Consumer<Span> onDamage = span -> {};
 
@@ -151,12 +154,23 @@ public final class SimDisk implements Disk {
     public void checkpoint(Changes changes, Runnable durable) {
         long retired = appended;
         unwritten.add(changes);
-        checkpoints.add(() -> image.checkpoint(unwritten.remove(), retired), durable);
+        Runnable write = () -> checkpoints.add(() -> image.checkpoint(unwritten.remove(), retired), durable);
+        if (drive.checkpointNanos == 0 && lastCheckpoint < world.now()) {
+            write.run();
+        } else {
+            lastCheckpoint = Math.max(lastCheckpoint + 1, world.now()) + drive.checkpointNanos;
+            world.after(lastCheckpoint - world.now(), write);
+        }
     }
 
     @Override
     public <T extends RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
         read(copy(span), span, reader, done, damaged);
+    }
+
+    @Override
+    public <T extends RowReader> void readDurable(Span span, T reader, Consumer<T> done, Runnable damaged) {
+        readAt(world.now() + 2 * duration() + drive.readNanos, image.copyRows(span), span, reader, done, damaged);
     }
 
     @Override
@@ -208,8 +222,13 @@ public final class SimDisk implements Disk {
     }
 
     private <T extends RowReader> void read(DiskImage view, Span span, T reader, Consumer<T> done, Runnable damaged) {
-        lastRead = Math.max(lastRead, world.now() + 2 * duration() + drive.readNanos);
-        loop.at(lastRead, () -> {
+        lastRead = Math.max(lastRead, Math.max(world.now(), lastCheckpoint) + 2 * duration() + drive.readNanos);
+        readAt(lastRead, view, span, reader, done, damaged);
+    }
+
+    private <T extends RowReader> void readAt(
+            long nanos, DiskImage view, Span span, T reader, Consumer<T> done, Runnable damaged) {
+        loop.at(nanos, () -> {
             if (failed) {
                 return;
             }
@@ -290,6 +309,11 @@ public final class SimDisk implements Disk {
         DiskImage view = image.copyRows(span);
         List.copyOf(unwritten).forEach(changes -> changes.replay(view));
         return view;
+    }
+
+    @Override
+    public long scrubRead() {
+        return drive.readNanos == 0 ? 0 : 1 + world.now() / drive.readNanos;
     }
 
     @Override

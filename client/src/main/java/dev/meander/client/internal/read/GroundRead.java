@@ -82,6 +82,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
     /** Takes any reply but a failure. */
     abstract void received(Ask ask, Message reply);
 
+    /** Sees each failure, before the rules for all reads are applied to it. */
+    void learn(Ask ask, Failure failure) {}
+
     /** Whether any of this work is still to be done. */
     abstract boolean isOpen(W work);
 
@@ -315,6 +318,7 @@ abstract class GroundRead<W extends Routed> extends Operation {
 
     private void failed(Ask ask, Message reply) {
         Failure failure = reply.getFailure();
+        learn(ask, failure);
         lastRoute = ask.work.get(0).route();
         if (!Peers.isLost(reply)) {
             lastRefusal = failure.getMessage();

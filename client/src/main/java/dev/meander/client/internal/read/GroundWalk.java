@@ -8,6 +8,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.ScanReply;
 import dev.meander.wire.ScanRequest;
@@ -30,8 +31,8 @@ final class GroundWalk extends GroundRead<GroundWalk.Leg> {
     /** Ground that is yet to be read. */
     private static final class Stretch {
         final Span span;
-        /** The reply that ended where this starts, if any, without its rows. */
-        final ScanReply before;
+        /** The reply that ended where this starts, if any, without its rows. A refusal may give its range and index. */
+        ScanReply before;
 
         boolean read;
 
@@ -123,6 +124,17 @@ final class GroundWalk extends GroundRead<GroundWalk.Leg> {
         cluster.outages.served(stretch.span.start());
         progressed(true);
         onRows.accept(reply.getRows());
+    }
+
+    @Override
+    void learn(Ask ask, Failure failure) {
+        if (failure.hasAwaited()) {
+            Stretch stretch = ask.work.get(0).stretch;
+            stretch.before = stretch.before.toBuilder()
+                    .setRange(failure.getAwaited().getRange())
+                    .setIndex(failure.getAwaited().getIndex())
+                    .build();
+        }
     }
 
     @Override
