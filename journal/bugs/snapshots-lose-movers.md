@@ -24,34 +24,32 @@ A kept row must not undo a delete. So it is used only if the item's home lists i
   snapshot of its new range. A revived range now records its old floor.
 - Ground that served after the restore forgot the rows 30 s later, before an operator would have run `recover`. After a start, notes now stay until the whole cluster has been seen to serve.
 - As first landed, the rows had no limit. A model testing the fix moved items of 200 KB back and forth, so that 30 MB of items took 891 MB of disk, and `recover`, which rebuilds a range in memory, killed the last survivor.
-  A range now keeps 32 MiB at most (`KeptRowsTest`). Each note has its row's size in spare bits, so all replicas count alike.
+  A new replica never caught up either, since each copy had 300 MB of kept rows. A limit of 32 MiB a range mended both, and lost 12 of 140 items of 140 KB that left together.
+  Refusing moves at that limit lost none, but refused 10 of those 140 in a healthy cluster, and was not landed.
+- There is no limit now. The [rebuild streams](recover-runs-out-of-memory.md), and a copy takes every kept row unless writes have outrun the last one. A first version then went down to 32 MiB and no further:
+  on a busy machine that was outrun too, 47 times. The last step is 1 MiB.
+- Readers end a page only between keys, and one large item that goes back and forth would pile up a gigabyte at one. It now leaves only its newest row there (`KeptRowsTest`).
 - The first random test passed without the fix too, since some older copy nearly always had the item. With one range's disks copied last, it found a twin: a range that had moved from the later disks
   to the earlier was on none. The ground of a replica that moves away now stays as a remnant for the retention time. A search for single items leaves those out, since it brought a dropped layer back from one.
 - Rows in the notes' pages would have counted against memory, and refused moves of large items.
 
-What is left: moves beyond that limit; snapshots that span more than `notes.retention-ms`; an item that moved while its layer was being dropped; and writes
+What is left: a replica whose copy was outrun; snapshots that span more than `notes.retention-ms`; an item that moved while its layer was being dropped; and writes
 after the restore that fill a quarter of the room for notes before `recover` runs.
 
 ## Why two cases are still open
 
-**Snapshots that span more than the retention.** The old range's disks are copied some time after the move, and no server knows when. So they would have to keep every departed row for ever,
-or each home a second copy of every item. Any finite time only moves the limit.
+**Snapshots that span more than the retention.** An item moves from A to B. B's disks were copied before that, and A's and the home's are copied at some later time, which no server knows. For the item to be on one of those, A or the home
+must hold it for as long as it lives. If A does, an item leaves a row on every range that it has ever left, which has no bound. If the home does, every item is stored six times and every write goes to the disk twice: another design, not tried.
+Any finite time only moves the limit, and `notes.retention-ms` sets it.
 
-**More than the limit leaves one range.** Of 140 items of 140 KB that leave together, 12 are lost, and listed. The rows are already only on the disk. The limit is there for what reads a whole range:
-
-| Tried | Result |
-|---|---|
-| No limit | A recovery's rebuild ran the last survivor out of memory, and a new replica never caught up, since each copy had 300 MB of kept rows. |
-| No row left out, and moves refused at the limit, as when notes are full | None was lost, but 10 of those 140 moves were refused in a healthy cluster. A range could send off 4 such items a second, and took no delete meanwhile. 0.3.0 takes over 100. Not landed: it refuses writes in plain use, with no fault, to spare items that `recover` lists after all disks were restored to different moments. |
-
-Left to try: no limit, with a rebuild that streams its rows to a `Disk.Stage`, and copies that send kept rows after the replica has caught up. The disk then holds all that leaves in the retention time.
-Keeping only each item's newest row loses nothing, and would spare items that go back and forth, but not a fleet that leaves at once.
+**A replica whose copy was outrun.** It lacks some rows that its peers keep, until those expire. They matter only if it is the best copy. Left to try: send it the rest after it has caught up, or have the other copies lend
+the kept rows that its notes name.
 
 ## Cost
 
-Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, and memory none but in a recovery. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start.
+Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, however much that is, and memory none. A copy of a range is larger by as much. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start.
 
 ## Test
 
 `SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
-excuses an item that is gone after snapshots. What is open has expected failures: `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention` and `anItemIsKeptHoweverMuchHasLeftItsRange`.
+excuses an item that is gone after snapshots. What is open has expected failures: `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention` and `aReplicaCatchesUpThoughWritesOutrunACopyWithAllKeptRows`.

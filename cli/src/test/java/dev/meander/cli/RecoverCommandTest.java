@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
 import dev.meander.storage.FileDisk;
 import java.io.IOException;
@@ -62,6 +63,25 @@ class RecoverCommandTest {
         assertHolds(rows);
         assertHolds(importRows(2));
         on("status", "--wait", 120).ok();
+    }
+
+    @Test
+    void aRangeThatFillsHalfOfTheHeapIsRebuilt() throws IOException {
+        try (MeanderClient client = cluster.connect()) {
+            for (int i = 0; i < 300; i++) {
+                client.put("crates", "c" + i, i / 10.0, 0, new byte[200_000]);
+            }
+        }
+        cluster.stop();
+        replaceDisk("n1");
+        replaceDisk("n2");
+        cluster.jvmFlags(List.of("-Xmx128m"));
+        cluster.names().forEach(cluster::startNode);
+
+        JsonNode done = on("recover", "--accept-loss", "--json").ok().json();
+
+        assertThat(done.at("/items_lost/count").asLong()).isZero();
+        assertThat(on("near", 0, 0, "30000km", "--count").ok().out()).isEqualTo("300\n");
     }
 
     @Test

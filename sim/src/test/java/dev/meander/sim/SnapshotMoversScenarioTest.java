@@ -9,6 +9,8 @@ import dev.meander.client.Hit;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.server.config.Heap;
+import dev.meander.server.config.Settings;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -45,9 +47,12 @@ class SnapshotMoversScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Point SYDNEY = new Point(-33.87, 151.21);
     private static final int BIKES = 6;
+    private static final int CRATES = 300;
+    private static final int CRATE_BYTES = 140_000;
     private static final Details PATCH = new Details(new Details.Patch(true, false), Map.of(), 0, List.of());
 
     private final Map<Machine, DiskImage> snapshots = new LinkedHashMap<>();
+    private Settings settings = new Settings(Map.of("merge.after-ms", "600000"));
     private Stage stage;
     private List<Machine> early;
     private List<Machine> late;
@@ -58,8 +63,8 @@ class SnapshotMoversScenarioTest {
         stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
         stage.put(bike(0), PARIS);
         stage.world.runFor(5 * SECONDS);
-        early = stage.cluster.machines.subList(0, 3);
-        late = stage.cluster.machines.subList(3, 6);
+        early = List.copyOf(stage.cluster.machines.subList(0, 3));
+        late = List.copyOf(stage.cluster.machines.subList(3, 6));
         stage.place(Stage.key(bike(0), SYDNEY), early);
         stage.place(Stage.key(bike(0), PARIS), late);
         stage.world.runFor(2 * SECONDS);
@@ -232,24 +237,102 @@ class SnapshotMoversScenarioTest {
         KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
     }
 
-    /** Each row counts as 256 KiB, so the range keeps 128 of them. */
+    /** Paris is revived, and copied to two other servers, with 42 MB of kept rows. */
     @Test
     void anItemIsKeptHoweverMuchHasLeftItsRange() {
         arrange(false);
-        List<Name> crates = IntStream.range(0, 140).mapToObj(Stage::bike).toList();
+        sendCratesAway();
+        stage.world.runFor(2 * SECONDS);
+        snapshot(late.subList(0, 2));
+        stage.put(bike(CRATES), PARIS);
+        restore();
+
+        assertThat(new Operator(stage.cluster).recover().setBack().count()).isEqualTo(CRATES);
+        assertThat(everything()).hasSize(CRATES + 1);
+    }
+
+    @Test
+    void aReplicaThatIsCopiedAfterTheMovesHasAllKeptRows() {
+        settings = new Settings(Map.of("merge.after-ms", "600000", "repair.after-ms", "600000"));
+        arrange(false);
+        late.getLast().stop(true);
+        sendCratesAway();
+        catchUp(late.getLast());
+
+        assertThat(recoverFrom(late.getLast()).setBack().count()).isEqualTo(CRATES);
+    }
+
+    @Test
+    void aReplicaCatchesUpThoughWritesOutrunACopyWithAllKeptRows() {
+        settings = new Settings(
+                Map.of(
+                        "merge.after-ms",
+                        "600000",
+                        "repair.after-ms",
+                        "600000",
+                        "range.hot-writes",
+                        "1000000",
+                        "snapshot.mb-per-s",
+                        "8"),
+                new Heap(256 << 20));
+        arrange(false);
+        late.getLast().stop(true);
+        sendCratesAway();
+        AtomicBoolean busy = new AtomicBoolean(true);
+        keepMoving(busy, 0);
+        stage.world.runFor(5 * SECONDS);
+        catchUp(late.getLast());
+        busy.set(false);
+
+        Findings.Items gone = recoverFrom(late.getLast()).gone();
+        KnownIssue.shows(
+                "the lost items",
+                () -> assertThat(gone.count()).as("the lost items").isZero());
+    }
+
+    private void sendCratesAway() {
+        List<Name> crates = IntStream.range(0, CRATES).mapToObj(Stage::bike).toList();
         crates.forEach(crate -> assertThat(stage.client
-                        .writeNow(new Edit(crate, PARIS, 140_000, Condition.NONE))
+                        .writeNow(new Edit(crate, PARIS, CRATE_BYTES, Condition.NONE))
                         .error())
                 .isNull());
         stage.world.runFor(2 * SECONDS);
         snapshot(early);
         crates.forEach(crate -> stage.put(crate, SYDNEY));
-        restore();
+    }
 
-        Findings.Items gone = new Operator(stage.cluster).recover().gone();
-        KnownIssue.shows(
-                "the lost items",
-                () -> assertThat(gone.count()).as("the lost items").isZero());
+    /** 5 MB a second pass through Paris, each time at another place. */
+    private void keepMoving(AtomicBoolean busy, int round) {
+        Name van = new Name("vans", "v" + round / 2 % 10);
+        Edit edit = round % 2 == 0
+                ? new Edit(van, new Point(PARIS.lat() + round / 1e5, PARIS.lon()), CRATE_BYTES, Condition.NONE)
+                : Edit.put(van, SYDNEY);
+        if (busy.get()) {
+            stage.client.write(List.of(edit), _ -> {});
+            stage.world.after(SECONDS / 72, () -> keepMoving(busy, round + 1));
+        }
+    }
+
+    private void catchUp(Machine stopped) {
+        stopped.start();
+        Name last = new Name("vans", "last");
+        stage.cluster.await("a copy of Paris", 20, () -> {
+            var rows = stopped.drive.image.rows(Span.GROUND).keySet();
+            return rows.stream().anyMatch(row -> KeptRows.isKept(row.name));
+        });
+        stage.put(last, PARIS);
+        stage.cluster.await(
+                "the log behind it",
+                3,
+                () -> !stopped.drive.image.rows(Span.of(Stage.key(last, PARIS))).isEmpty());
+    }
+
+    /** Its disk is the last to be copied. */
+    private Findings recoverFrom(Machine newest) {
+        snapshot(late.stream().filter(machine -> !machine.equals(newest)).toList());
+        stage.put(bike(CRATES), PARIS);
+        restore();
+        return new Operator(stage.cluster).recover();
     }
 
     /** The home's copy has the put as pending. The bike has left Paris, and is not in Sydney's copy. */
@@ -373,12 +456,12 @@ class SnapshotMoversScenarioTest {
     }
 
     private void arrange(boolean homesAreEarly) {
-        stage = new Stage(1, 6, Map.of("merge.after-ms", "600000"));
+        stage = new Stage(1, 6, settings);
         stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
         IntStream.range(0, BIKES).forEach(number -> stage.put(bike(number), PARIS));
         stage.world.runFor(5 * SECONDS);
-        early = stage.cluster.machines.subList(0, 3);
-        late = stage.cluster.machines.subList(3, 6);
+        early = List.copyOf(stage.cluster.machines.subList(0, 3));
+        late = List.copyOf(stage.cluster.machines.subList(3, 6));
         stage.cluster.network.setCensor(message -> message.getControl().hasOrders()
                 ? message.toBuilder()
                         .setControl(ControlRequest.newBuilder().setOrders(OrderBatch.getDefaultInstance()))

@@ -63,6 +63,7 @@ public final class GroundState implements RangeState {
 
     private long items;
     private long bytes;
+    private long keptBytes;
     private long lastNote;
     private long forgotten;
     private long floor;
@@ -210,7 +211,7 @@ public final class GroundState implements RangeState {
                     .setCell(cell)
                     .setLat(lat)
                     .setLon(lon);
-            notes.add(++lastNote, name, stay.setVersion(version).build(), lat, lon, 0);
+            notes.add(++lastNote, name, stay.setVersion(version).build(), lat, lon, false);
             notesAtStart = notes.areAtStart();
         }
     }
@@ -490,11 +491,15 @@ public final class GroundState implements RangeState {
             pages.put(cell, name, row, changes.number());
             return;
         }
-        boolean keep = keeping && !step.getArrive() && !step.getDeleted() && notes.keptBytes() < KeptRows.MAX_BYTES;
+        boolean keep = keeping && !step.getArrive() && !step.getDeleted();
+        if (keeping) {
+            KeptRows.deleteLast(cell, name, row, notes, changes);
+        }
         if (keep) {
             changes.putRow(name.groundKey(cell), KeptRows.rowName(name, step.getVersion()), row);
+            keptBytes += row.length;
         }
-        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep ? row.length : 0);
+        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep);
         departures.add(cell, name, row, step.getVersion());
         notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());
@@ -651,7 +656,12 @@ public final class GroundState implements RangeState {
 
     @Override
     public long keptBytes() {
-        return notes.keptBytes();
+        return keptBytes;
+    }
+
+    @Override
+    public boolean isKept(byte[] rowName) {
+        return KeptRows.isKept(rowName);
     }
 
     @Override
@@ -700,6 +710,7 @@ public final class GroundState implements RangeState {
                 left.notes.mergedWith(right.notes),
                 Math.max(left.newcomers.newestSeen(), right.newcomers.newestSeen()));
         pages.changedWhole(Math.max(left.pages.changedIn(), right.pages.changedIn()));
+        keptBytes = left.keptBytes + right.keptBytes;
         completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);
     }
 

@@ -3,7 +3,9 @@ package dev.meander.server.ground;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
 import dev.meander.storage.Changes;
+import dev.meander.wire.Note;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,8 +21,11 @@ public final class KeptRows {
     /** The cluster version that has them. */
     public static final int SINCE_VERSION = 2;
 
-    /** A range with so many keeps no further ones. They do not make it split, and a recovery rebuilds it with them in memory. */
-    static final long MAX_BYTES = 32 << 20;
+    /** Smaller rows cannot pile up at one key, and are not worth a search of the notes. */
+    private static final int LARGE_BYTES = 1 << 10;
+
+    /** In versions. So the search costs the same for each byte moved, and 30 s leave about half a megabyte at a key. */
+    private static final int LOOK_BACK_PER_BYTE = 64;
 
     private static final short PREFIX = 0x00FF;
 
@@ -36,6 +41,19 @@ public final class KeptRows {
                 .putLong(noteVersion)
                 .put(name.bytes())
                 .array();
+    }
+
+    /**
+     * Before the note of this row's departure is added: deletes what the item's last stay here has left, if that was
+     * recent. A recovery wants only the newest, and readers cannot end a page amid the rows of one key.
+     */
+    static void deleteLast(long cell, ItemName name, byte[] row, Notes notes, Changes changes) {
+        Note last = row.length < LARGE_BYTES
+                ? null
+                : notes.newest(cell, name, Rows.version(row, 0) - (long) row.length * LOOK_BACK_PER_BYTE);
+        if (last != null) {
+            changes.deleteRow(name.groundKey(cell), rowName(name, last.getVersion()));
+        }
     }
 
     /** That of the note, if it has one. */

@@ -1,13 +1,11 @@
 package dev.meander.server.ground;
 
-import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Change;
 import dev.meander.wire.Note;
-import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -35,7 +33,7 @@ final class NotePage {
     private static final int NAME_BYTES = -2;
     private static final int FIELD_BYTES = 74;
     private static final long DELETED = -1;
-    /** Of the name's length. The bits above are 0, or else the logarithm of the size of its {@link KeptRows kept row}, rounded up. */
+    /** Of the name's length. The bits above are 0 unless it has a {@link KeptRows kept row}. */
     private static final int NAME_BITS = 10;
 
     /** Where it is stored. */
@@ -84,7 +82,7 @@ final class NotePage {
         return end - FIELD_BYTES - (bytes.getChar(end + NAME_BYTES) & ((1 << NAME_BITS) - 1));
     }
 
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, int keptBytes) {
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
         reserve(name.bytes().length + FIELD_BYTES)
                 .put(name.bytes())
                 .putLong(number)
@@ -96,8 +94,7 @@ final class NotePage {
                 .putDouble(fromLon)
                 .putDouble(step.getLat())
                 .putDouble(step.getLon())
-                .putChar((char) (name.bytes().length
-                        | (keptBytes == 0 ? 0 : IntMath.log2(keptBytes, RoundingMode.CEILING) << NAME_BITS)));
+                .putChar((char) (name.bytes().length | (keepsRow ? 1 << NAME_BITS : 0)));
         highestVersion = Math.max(highestVersion, step.getVersion());
         layerBits |= layerBit(end());
     }
@@ -132,13 +129,7 @@ final class NotePage {
     }
 
     boolean keepsRow(int end) {
-        return keptBytes(end) != 0;
-    }
-
-    /** Rounded up to a power of two. */
-    long keptBytes(int end) {
-        int log = bytes.getChar(end + NAME_BYTES) >>> NAME_BITS;
-        return log == 0 ? 0 : 1L << log;
+        return bytes.getChar(end + NAME_BYTES) >>> NAME_BITS != 0;
     }
 
     boolean isDeletion(int end) {

@@ -36,7 +36,6 @@ final class NoteSeries {
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
 
     private long bytes;
-    private long keptBytes;
     private long highestVersion;
 
     /**
@@ -56,19 +55,12 @@ final class NoteSeries {
     void load(byte[] row) {
         NotePage page = new NotePage(key, row);
         pages.add(page);
-        for (int end = page.end(); end > 0; end = page.previous(end)) {
-            keptBytes += page.keptBytes(end);
-        }
         grew(row.length);
         unsortedVersion = highestVersion;
     }
 
     boolean isEmpty() {
         return pages.isEmpty();
-    }
-
-    long keptBytes() {
-        return keptBytes;
     }
 
     long memoryBytes() {
@@ -102,11 +94,10 @@ final class NoteSeries {
     }
 
     /** Its number must be the highest yet. */
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, int rowBytes) {
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
         NotePage page = lastPage(number);
         int before = page.end();
-        page.add(number, name, step, fromLat, fromLon, rowBytes);
-        keptBytes += page.keptBytes(page.end());
+        page.add(number, name, step, fromLat, fromLon, keepsRow);
         grew(page.end() - before);
         int bucket = bucket(step.getOrigin());
         highestByBucket[bucket] = Math.max(highestByBucket[bucket], step.getVersion());
@@ -139,7 +130,6 @@ final class NoteSeries {
             for (int end = page.end(); end > 0; end = page.previous(end)) {
                 if (page.number(end) <= number) {
                     highest = Math.max(highest, page.version(end));
-                    keptBytes -= page.keptBytes(end);
                     KeptRows.delete(page, end, changes);
                 } else {
                     kept.add(new Position(page, end));
@@ -185,7 +175,6 @@ final class NoteSeries {
     /** Its number must be at least the highest yet. */
     void copy(Position note) {
         lastPage(note.number()).add(note.page, note.end);
-        keptBytes += note.page.keptBytes(note.end);
         grew(note.end - note.page.previous(note.end));
         unsortedVersion = highestVersion;
     }

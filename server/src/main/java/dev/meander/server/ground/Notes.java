@@ -54,15 +54,6 @@ final class Notes {
         return series.size() == 1;
     }
 
-    /** Of their {@link KeptRows}, each rounded up to a power of two. */
-    long keptBytes() {
-        long sum = 0;
-        for (int i = 0; i < series.size(); i++) {
-            sum += series.get(i).keptBytes();
-        }
-        return sum;
-    }
-
     long memoryBytes() {
         return series.stream().mapToLong(NoteSeries::memoryBytes).sum();
     }
@@ -85,9 +76,9 @@ final class Notes {
         return last.found;
     }
 
-    /** Its number must be the highest yet. {@code keptBytes} is 0 if it keeps no row. */
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, int keptBytes) {
-        series.getFirst().add(number, name, step, fromLat, fromLon, keptBytes);
+    /** Its number must be the highest yet. */
+    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
+        series.getFirst().add(number, name, step, fromLat, fromLon, keepsRow);
     }
 
     /** Only those whose {@link NotePage#layerBit} is among these. */

@@ -159,7 +159,12 @@ public interface RangeState {
         return 0;
     }
 
-    /** About the size of the rows that the notes in memory keep on the disk. */
+    /** Whether the row is kept for a recovery alone, so that a replica can do without it. For any thread. */
+    default boolean isKept(byte[] rowName) {
+        return false;
+    }
+
+    /** The size of those that this state has written, whether or not they are still there. */
     default long keptBytes() {
         return 0;
     }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,14 @@ final class SnapshotRows implements Disk.RowReader {
     /** A read starts with a block of each run, which should be the lesser part of its work. */
     private static final int CHUNKS_PER_READ = 8;
 
+    /** A read that leaves out so much ends with an empty piece, since the receiver gives up on a sender that is silent. */
+    private static final int MAX_LEFT_OUT_BYTES = 32 << 20;
+
+    private final Predicate<byte[]> isKept;
+    private final long maxKeptBytes;
+    private long keptBytes;
+    private long leftOutBytes;
+
     private final int chunkBytes;
     private final Key end;
     private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
@@ -35,7 +44,9 @@ final class SnapshotRows implements Disk.RowReader {
 
     private boolean allRead;
 
-    SnapshotRows(Span span, int chunkBytes, List<Change> pending) {
+    SnapshotRows(Span span, int chunkBytes, List<Change> pending, Predicate<byte[]> isKept, long maxKeptBytes) {
+        this.isKept = isKept;
+        this.maxKeptBytes = maxKeptBytes;
         this.pending = new ArrayDeque<>(pending);
         this.chunkBytes = chunkBytes;
         this.lastKey = span.start();
@@ -48,14 +59,23 @@ final class SnapshotRows implements Disk.RowReader {
         return chunks.isEmpty() && !allRead ? new Span(lastKey, end) : null;
     }
 
+    /** Of the {@link RangeState#isKept kept rows} that it has met. */
+    long keptBytes() {
+        return keptBytes;
+    }
+
     @Override
     public boolean isFull() {
-        return chunks.size() > CHUNKS_PER_READ;
+        return chunks.size() > CHUNKS_PER_READ || leftOutBytes > MAX_LEFT_OUT_BYTES;
     }
 
     @Override
     public void end() {
         allRead = !isFull();
+        leftOutBytes = 0;
+        if (!allRead && chunks.isEmpty()) {
+            chunks.add(ByteBuffer.allocate(0));
+        }
     }
 
     @Override
@@ -66,6 +86,13 @@ final class SnapshotRows implements Disk.RowReader {
         lastKey = key;
         lastName = name;
         int size = HEADER_BYTES + name.length + value.length;
+        if (isKept.test(name)) {
+            keptBytes += size;
+            if (keptBytes > maxKeptBytes) {
+                leftOutBytes += size;
+                return;
+            }
+        }
         if (chunks.isEmpty() || chunks.getLast().remaining() < size) {
             chunks.add(ByteBuffer.allocate(Math.max(size, chunkBytes)));
         }

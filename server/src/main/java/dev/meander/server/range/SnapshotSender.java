@@ -2,7 +2,9 @@ package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.SNAPSHOTS_SENT;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableSortedSet;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
@@ -14,8 +16,10 @@ import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.SnapshotChunk;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,17 @@ final class SnapshotSender {
     private static final long MAX_SILENCE_NANOS = 1_000_000_000L;
     private static final long RETRY_NANOS = 200_000_000L;
 
+    /**
+     * A copy takes all of a range's {@link RangeState#isKept kept rows}. If writes outrun it, the next takes only the most of
+     * these amounts that is less.
+     */
+    private static final ImmutableSortedSet<Long> LEAN_KEPT_BYTES = ImmutableSortedSet.of(1L << 20, 32L << 20);
+
+    /** A replica that needs another copy within this time has been outrun. */
+    private static final long LEAN_NANOS = 60_000_000_000L;
+
+    private record Lean(long keptBytes, long sinceNanos) {}
+
     private record Target(Replica replica, long member) {}
 
     private final Services services;
@@ -39,6 +54,9 @@ final class SnapshotSender {
     private final Set<Target> busy = new HashSet<>();
 
     private final LinkedHashSet<Target> queued = new LinkedHashSet<>();
+
+    private final Map<Target, Lean> lean = new HashMap<>();
+
     private int transfers;
     private long transferBytes;
     private long nextChunkNanos;
@@ -76,6 +94,7 @@ final class SnapshotSender {
         final long id = services.loop().random().nextLong();
         final long bytes;
         int number;
+        long maxKeptBytes;
         final Span span;
 
         Disk.@Nullable View view;
@@ -118,10 +137,38 @@ final class SnapshotSender {
             replica.logKeeper.pin(target.member, replica.applied());
             int chunkBytes = (int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES);
             view = persistence.view(replica);
-            sendNext(record, new SnapshotRows(span, chunkBytes, meta.getPendingList()));
+            Lean limit = lean.get(target);
+            maxKeptBytes = limit == null || isHeld() ? Long.MAX_VALUE : limit.keptBytes;
+            sendNext(
+                    record,
+                    new SnapshotRows(span, chunkBytes, meta.getPendingList(), replica.state()::isKept, maxKeptBytes));
+        }
+
+        /** A recovery is about to read its kept rows, from whichever replica leads. It takes no writes meanwhile. */
+        boolean isHeld() {
+            return replica.descriptor().getHeldBy() != 0;
+        }
+
+        /** Sets what the next copy takes, if that is needed soon. False if it had best take all again. */
+        boolean makeNextLeaner(SnapshotRows rows) {
+            if (isHeld() || rows.keptBytes() <= LEAN_KEPT_BYTES.first()) {
+                return false;
+            }
+            long next = requireNonNullElse(
+                    LEAN_KEPT_BYTES.lower(Math.min(rows.keptBytes(), maxKeptBytes)), LEAN_KEPT_BYTES.first());
+            Lean limit = new Lean(next, services.loop().nanos());
+            lean.put(target, limit);
+            services.loop().schedule(LEAN_NANOS, () -> lean.remove(target, limit));
+            return true;
         }
 
         void sendNext(ReplicaRecord record, SnapshotRows rows) {
+            boolean outrun = replica.raft().baseIndex() > record.getRaft().getBaseIndex();
+            if (outrun && maxKeptBytes > LEAN_KEPT_BYTES.first() && makeNextLeaner(rows)) {
+                // The log behind it is gone, so the replica would need another copy at once.
+                end();
+                return;
+            }
             Span unread = rows.unread();
             if (unread != null) {
                 requireNonNull(view).read(unread, rows, _ -> sendNext(record, rows), this::end);
@@ -129,7 +176,10 @@ final class SnapshotSender {
             }
             SnapshotChunk chunk = rows.nextChunk();
             if (chunk == null) {
-                call(SnapshotChunk.newBuilder().setRecord(record), INSTALL_TIMEOUT_NANOS, () -> installed(record));
+                call(SnapshotChunk.newBuilder().setRecord(record), INSTALL_TIMEOUT_NANOS, () -> {
+                    makeNextLeaner(rows);
+                    installed(record);
+                });
                 return;
             }
             long now = services.loop().nanos();

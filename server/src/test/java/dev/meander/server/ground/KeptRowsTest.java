@@ -8,12 +8,14 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
-import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepRequest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class KeptRowsTest {
@@ -23,6 +25,7 @@ class KeptRowsTest {
 
     private final GroundState ground =
             new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters(), new Departures(0));
+    private final Set<ByteString> kept = new HashSet<>();
     private long version;
 
     KeptRowsTest() {
@@ -30,40 +33,70 @@ class KeptRowsTest {
     }
 
     @Test
-    void aRangeKeepsOnlySoMuchUntilItsNotesAreForgotten() {
-        assertThat(keptOfPassages(ground, 100)).isEqualTo(KeptRows.MAX_BYTES >> 20);
+    void aRangeKeepsEveryRowThatLeavesUntilItsNoteIsForgotten() {
+        LongStream.range(0, 100).forEach(i -> pass(HERE + 2 * i));
+        assertThat(kept).hasSize(100);
 
-        ground.apply(Command.newBuilder().setForget(10).build(), new Changes());
+        apply(Command.newBuilder().setForget(10));
 
-        assertThat(keptOfPassages(ground, 100)).isEqualTo(10);
+        assertThat(kept).hasSize(90);
     }
 
     @Test
-    void theCountGoesWithTheNotesInASplit() {
-        keptOfPassages(ground, 100);
+    void aLargeItemThatComesAndGoesLeavesOneRowAtItsKey() {
+        LongStream.range(0, 100).forEach(_ -> pass(HERE));
 
-        RangeState right = ground.splitOff(new Key(HERE - 1, 0), new Changes());
-
-        assertThat(ground.keptBytes()).isZero();
-        assertThat(keptOfPassages(right, 5)).isZero();
+        assertThat(kept).containsExactly(ByteString.copyFrom(KeptRows.rowName(BIKE, version)));
     }
 
-    /** The item comes and leaves again so often. Gives how many of the departures wrote its row. */
-    private long keptOfPassages(RangeState range, int passages) {
-        long kept = 0;
-        for (int i = 0; i < passages; i++) {
-            step(range, Change.newBuilder().setArrive(true).setCell(HERE).setValue(VALUE));
-            kept += step(range, Change.newBuilder().setOrigin(HERE).setCell(1)).bytes() / VALUE.size();
-        }
-        return kept;
+    /** The item comes and leaves again. */
+    private void pass(long cell) {
+        step(Change.newBuilder().setArrive(true).setCell(cell).setValue(VALUE));
+        step(Change.newBuilder().setOrigin(cell).setCell(1));
     }
 
-    private Changes step(RangeState range, Change.Builder step) {
+    private void step(Change.Builder step) {
+        apply(Command.newBuilder()
+                .setSteps(StepRequest.newBuilder()
+                        .setKeepDeparted(true)
+                        .addSteps(step.setName(BIKE.toWire()).setVersion(++version))));
+    }
+
+    private void apply(Command.Builder command) {
         Changes changes = new Changes();
-        StepRequest.Builder steps = StepRequest.newBuilder()
-                .setKeepDeparted(true)
-                .addSteps(step.setName(BIKE.toWire()).setVersion(++version));
-        range.apply(Command.newBuilder().setSteps(steps).build(), changes);
-        return changes;
+        ground.apply(command.build(), changes);
+        changes.replay(new Changes.Target() {
+            @Override
+            public void putRow(Key key, byte[] name, byte[] value) {
+                if (KeptRows.isKept(name)) {
+                    kept.add(ByteString.copyFrom(name));
+                }
+            }
+
+            @Override
+            public void deleteRow(Key key, byte[] name) {
+                kept.remove(ByteString.copyFrom(name));
+            }
+
+            @Override
+            public void deleteRows(Span span) {
+                throw new AssertionError();
+            }
+
+            @Override
+            public void cullRows(Span span, byte[] prefix) {
+                throw new AssertionError();
+            }
+
+            @Override
+            public void putRecord(long id, byte[] value) {
+                throw new AssertionError();
+            }
+
+            @Override
+            public void deleteRecord(long id) {
+                throw new AssertionError();
+            }
+        });
     }
 }
