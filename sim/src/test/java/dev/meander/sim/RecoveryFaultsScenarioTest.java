@@ -116,6 +116,40 @@ class RecoveryFaultsScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    @Test
+    void serversBelowTheirReserveAreNoVotersWhileOthersHaveRoom() {
+        List<Machine> full = addTwoFullServers();
+        replaceDisks(n1, n2);
+
+        operator.recover();
+
+        assertThat(cluster.ranges(Span.ALL))
+                .allSatisfy(range -> assertThat(cluster.holders(range)).doesNotContainAnyElementsOf(full));
+        n3.stop(true);
+        world.runFor(5 * SECONDS);
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void theFullServersAreNamedIfNoSecondHasRoom() {
+        List<Machine> full = addTwoFullServers();
+        n1.stop(true);
+        n2.stop(true);
+
+        assertThatThrownBy(operator.begin(true)::await).hasMessageContainingAll("too full", "n4", "n5");
+
+        full.forEach(machine -> machine.drive.nearlyFull--);
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    private List<Machine> addTwoFullServers() {
+        cluster.equip(machine -> machine.drive.nearlyFull++);
+        cluster.startServers(2);
+        world.runFor(10 * SECONDS);
+        return List.copyOf(cluster.machines.subList(3, 5));
+    }
+
     /** The ground is not lost, and its servers are below their reserve. */
     @Test
     void groundThatTakesNoWritesForLackOfRoomDoesNotStopTheRun() {

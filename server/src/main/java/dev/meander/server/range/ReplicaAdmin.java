@@ -95,6 +95,11 @@ public final class ReplicaAdmin {
         return disk.waitsForRoom();
     }
 
+    /** False below the reserve. */
+    public boolean hasRoom() {
+        return persistence.hasRoom();
+    }
+
     public void whenSaved(Runnable saved) {
         persistence.checkpointSoon(saved);
     }

@@ -154,6 +154,7 @@ final class Surveyor {
                 .setDisk(host.diskState())
                 .setLook(replicas.remnants().look())
                 .setWaitsForRoom(replicas.waitsForRoom())
+                .setBelowReserve(!replicas.hasRoom())
                 .setNewestVersion(services.version().known.newest())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))
                 .setPatienceMs(Ints.saturatedCast(Cadence.patienceMs(settings)))

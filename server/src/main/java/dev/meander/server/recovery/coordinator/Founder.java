@@ -14,6 +14,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Copy;
+import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RecoveryReply.Survey;
@@ -135,6 +136,7 @@ final class Founder {
                 .collect(toCollection(ArrayList::new));
         Comparator<Server> fittestFirst = Comparator.comparing(
                         (Server server) -> source == null || server.getId() != source.getNode())
+                .thenComparing(this::isFull)
                 .thenComparing(server -> server.getState() != Server.State.ACTIVE)
                 .thenComparing(server ->
                         chosen.stream().anyMatch(other -> other.getZone().equals(server.getZone())))
@@ -144,6 +146,17 @@ final class Founder {
             free.remove(chosen.getLast());
             assigned.add(chosen.getLast().getId());
         }
+        if (chosen.size() > 1 && isFull(chosen.get(1))) {
+            List<String> full = Stream.concat(chosen.stream(), free.stream())
+                    .filter(this::isFull)
+                    .map(Server::getName)
+                    .sorted()
+                    .toList();
+            throw new RecoveryException(
+                    Failure.Code.UNAVAILABLE,
+                    "a range needs two copies, and these servers are too full to take one: " + String.join(", ", full)
+                            + ". Free some space there or start another server, and run this again");
+        }
         if (chosen.size() == VOTERS - 1 && census.most(Survey::getMinReplicas) == VOTERS) {
             session.map.servers().stream()
                     .filter(server -> server.getState() == Server.State.GONE)
@@ -151,5 +164,10 @@ final class Founder {
                     .forEach(chosen::add);
         }
         return Lists.transform(chosen, Server::getId);
+    }
+
+    /** It would refuse the rows until it has room. */
+    private boolean isFull(Server server) {
+        return requireNonNull(census.answers().get(server.getId())).getBelowReserve();
     }
 }
