@@ -11,17 +11,22 @@ import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Settings;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SoundCopyScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Point ROME = new Point(41.9, 12.5);
+    private static final Point OSLO = new Point(59.9, 10.7);
 
     private final Stage stage = new Stage(1, 3, Map.of("checkpoint.ms", "20000"));
     private Machine damaged = stage.cluster.machines.get(0);
@@ -94,6 +100,7 @@ class SoundCopyScenarioTest {
             stage.split(new Key(Math.max(PARIS.cell(), ROME.cell()), 0));
         }
         moveIntoTheBlock();
+        searchNoRemnants();
 
         Findings findings = recover();
 
@@ -105,28 +112,164 @@ class SoundCopyScenarioTest {
     @Test
     void itDoesSoAfterAnInterruptedRunToo() {
         moveIntoTheBlock();
-        lost.wipe();
-        stage.cluster.machines.forEach(Machine::start);
-        Operator operator = new Operator(stage.cluster);
-        Operator.Run run = operator.begin(true);
+        Operator.Run run = beginRecovery();
         stage.cluster.await("the new ranges", 120, () -> run.hasSaid("Holding writes"));
         run.interrupt();
         stage.world.runFor(5 * SECONDS);
 
-        long gone = operator.recover().gone().count();
+        Findings findings = new Operator(stage.cluster).recover();
 
-        KnownIssue.shows("items lost", () -> assertThat(gone).as("items lost").isZero());
+        assertThat(findings.gone().count()).isZero();
+        assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
     }
 
+    /** The second run finds no bad block, as the range that had it is new by then. */
     @Test
-    void itDoesSoBesideABadBlockInItsHomeToo() {
-        moveIntoTheBlock();
-        damaged.drive.damage(Span.HOMES);
+    void itDoesSoIfOnlyTheDamagedRangeWasFounded() {
+        // Ranges are founded in key order.
+        Point from = PARIS.cell() > ROME.cell() ? PARIS : ROME;
+        Point to = from.equals(PARIS) ? ROME : PARIS;
+        stage.split(new Key(from.cell(), 0));
+        write(Write.put("bikes", "b0", from.lat(), from.lon(), new byte[1]));
+        stage.world.runFor(2 * SECONDS);
+        sound.stop(true);
+        write(Write.patch("bikes", "b0").at(to.lat(), to.lon()));
+        stage.world.runFor(90 * SECONDS);
+        stopAll(false);
+        damaged.drive.damage(Span.of(Stage.key(bike(0), to)));
+        damaged.drive.damage(Span.of(bike(0).stored().homeKey().next()));
+        List<Key> founded = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            message.getRecovery()
+                    .getRevive()
+                    .getRangesList()
+                    .forEach(range -> founded.add(Wire.span(range).start()));
+            return message.getRecovery().hasRevive()
+                            && founded.stream().filter(Span.GROUND::contains).count() > 1
+                    ? message.toBuilder()
+                            .setRecovery(message.getRecovery().toBuilder().setRun(1))
+                            .build()
+                    : message;
+        });
+        Operator.Run run = beginRecovery();
+        stage.cluster.await("the founding", 120, () -> founded.contains(new Key(from.cell(), 0)));
+        run.interrupt();
+        stage.world.runFor(10 * SECONDS);
+        stage.cluster.network.setCensor(message -> message);
+
+        new Operator(stage.cluster).recover();
+
+        assertThat(at(from)).extracting(hit -> hit.item().id()).containsExactly("b0");
+    }
+
+    /** A checkpoint has come between its arrival and its departure. With its home lost, no kept row is used. */
+    @Test
+    void itDoesSoIfItsDepartureIsOnlyInTheLog() {
+        damaged.stop(false);
+        damaged.configure(new Settings(Map.of("checkpoint.ms", "200")));
+        damaged.start();
+        stage.rest();
+        stage.split(new Key(Math.max(PARIS.cell(), ROME.cell()), 0));
+        write(put(0, "first"));
+        stage.world.runFor(2 * SECONDS);
+        sound.stop(true);
+        stage.world.runFor(5 * SECONDS);
+        stage.lead(Stage.key(bike(0), PARIS), damaged);
+        stage.lead(bike(0).stored().homeKey(), lost);
+        Span block = Span.of(Stage.key(bike(0), ROME));
+        List<Message> departures = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            if (message.getStep().getStepsList().stream().allMatch(step -> step.getArrive() || step.hasPatch())) {
+                return message;
+            }
+            if (damaged.drive.image.rows(block).isEmpty()) {
+                return message.toBuilder()
+                        .setStep(message.getStep().toBuilder().setRange(1))
+                        .build();
+            }
+            damaged.drive.checkpointsHang = true;
+            departures.add(message);
+            return message;
+        });
+        var _ = stage.client.client.write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
+        stage.cluster.await("the departure", 60, () -> !departures.isEmpty());
+        stage.world.runFor(SECONDS / 100);
+        stopAll(false);
+        damaged.drive.checkpointsHang = false;
+        damaged.drive.damage(block);
+        damaged.drive.damage(Span.of(bike(0).stored().homeKey()));
 
         recover();
 
-        List<Hit> found = at(PARIS);
-        KnownIssue.shows("items left", () -> assertThat(found).as("items left").isNotEmpty());
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+    }
+
+    /** The home starts empty, but its rows of both items can be read. */
+    @Test
+    void itDoesSoBesideABadBlockInItsHomeToo() {
+        moveIntoTheBlock();
+        Stream.of(0, 1)
+                .forEach(number -> damaged.drive.damage(
+                        Span.of(bike(number).stored().homeKey().next())));
+
+        Findings findings = recover();
+
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
+        assertThat(findings.gone().count()).isZero();
+    }
+
+    /** Within the retention time the note of its move tells it from the deleted one. Later nothing does. */
+    @ParameterizedTest
+    @CsvSource({"22, false", "22, true", "90, false", "90, true"})
+    void itDoesSoIfItsHomeRowLagsOrIsInABadBlockToo(int secondsAgo, boolean lags) {
+        List<Long> homes = Stream.of(0, 1)
+                .map(number ->
+                        stage.cluster.rangeOf(bike(number).stored().homeKey()).getId())
+                .toList();
+        moveIntoTheBlock(secondsAgo);
+        if (lags) {
+            homes.forEach(damaged.drive.image.records()::remove);
+        } else {
+            damaged.drive.damage(Span.HOMES);
+        }
+        searchNoRemnants();
+
+        Findings findings = recover();
+
+        List<String> left = at(PARIS).stream().map(hit -> hit.item().id()).toList();
+        assertThat(left).doesNotContain("b1");
+        if (secondsAgo < 30) {
+            assertThat(left).containsExactly("b0");
+        } else {
+            assertThat(findings.gone().first()).contains(bike(0).stored());
+            KnownIssue.shows(
+                    "items left", () -> assertThat(left).as("items left").containsExactly("b0"));
+        }
+    }
+
+    /** The best copy has the item by name, but only in a row that the block had hidden. */
+    @Test
+    void theSoundCopysRowIsTakenOverAnOlderOne() {
+        write(put(0, "old"));
+        stage.world.runFor(25 * SECONDS);
+        DiskImage before = damaged.drive.image.copy();
+        write(Write.put("bikes", "b0", OSLO.lat(), OSLO.lon(), "newer".getBytes(UTF_8)));
+        stage.world.runFor(25 * SECONDS);
+        sound.stop(true);
+        write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
+        stage.world.runFor(90 * SECONDS);
+        stopAll(false);
+        Span first = Span.of(Stage.key(bike(0), PARIS));
+        damaged.drive.damage(first);
+        damaged.drive.image.rows(first).putAll(before.rows(first));
+        damaged.drive.damage(Span.of(Stage.key(bike(0), ROME)));
+
+        recover();
+
+        assertThat(at(OSLO)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        assertThat(at(PARIS)).isEmpty();
     }
 
     /** With the homes lost, only the note of its move is left of it, so it looks harmed. */
@@ -142,19 +285,86 @@ class SoundCopyScenarioTest {
         damaged.drive.damage(Span.HOMES);
         damaged.drive.damage(Span.of(Key.FIRST.next()));
 
+        Findings findings = recover();
+
+        assertThat(at(PARIS)).isEmpty();
+        assertThat(findings.gone().count()).isZero();
+    }
+
+    /** A run with a bad index no longer hides the rows that its drop had culled. Its home's cut is in the manifest. */
+    @Test
+    void aDroppedLayerThatShowsThroughTheBlockStaysDropped() {
+        write(put(0, "dropped"));
+        stage.world.runFor(25 * SECONDS);
+        DiskImage before = damaged.drive.image.copy();
+        sound.stop(true);
+        await(stage.client.client.dropLayer("bikes"));
+        stage.cluster.await(
+                "a checkpoint", 60, () -> damaged.drive.image.rows(Span.GROUND).isEmpty());
+        stopAll(false);
+        Span all = new Span(Span.GROUND.start(), Span.HOMES.end());
+        damaged.drive.damage(all);
+        damaged.drive.image.rows(all).putAll(before.rows(all));
+
         recover();
 
         assertThat(at(PARIS)).isEmpty();
     }
 
+    /** A set-aside folder stays as it is, so the merge is still only in its log. */
+    @Test
+    void aBadBlockCountsInARangeThatTheLogAbsorbs() {
+        Key item = Stage.key(bike(0), PARIS);
+        Key border = new Key(item.cell(), 0);
+        write(put(0, "kept"));
+        stage.world.runFor(25 * SECONDS);
+        stage.split(border);
+        stage.rest();
+        long left = stage.cluster.rangeOf(new Key(item.cell() - 1, 0)).getId();
+        long right = stage.cluster.rangeOf(border).getId();
+        assertThat(left).isNotEqualTo(right);
+        stage.cluster.await("a merge", 30, () -> {
+            stage.cluster.order(Order.newBuilder().setRange(left).setMerge(right));
+            return stage.cluster.rangeOf(border).getId() == left;
+        });
+        sound.stop(true);
+        write(Write.put("bikes", "b9", ROME.lat(), ROME.lon(), new byte[1]));
+        stopAll(false);
+        assertThat(damaged.drive.image.records()).containsKey(right);
+        damaged.drive.damage(Span.of(item));
+        damaged.drive.damage(Span.of(bike(0).stored().homeKey()));
+        damaged.drive.setAside();
+
+        Findings findings = recover();
+
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        assertThat(findings.gone().count() + findings.setBack().count()).isZero();
+        assertThat(findings.lost().getFirst().copies().getFirst().damaged()).isTrue();
+    }
+
+    /** The search of remnants finds the sound copy only if it comes before the new range's snapshot. */
+    private void searchNoRemnants() {
+        stage.cluster.network.setCensor(message -> {
+            Message.Builder later = message.toBuilder();
+            if (message.getRecovery().hasSearch()) {
+                later.getRecoveryBuilder().getSearchBuilder().clearNames();
+            }
+            return later.build();
+        });
+    }
+
     private void moveIntoTheBlock() {
+        moveIntoTheBlock(90);
+    }
+
+    private void moveIntoTheBlock(int secondsAgo) {
         write(put(0, "first"));
         write(put(1, "deleted"));
         stage.world.runFor(2 * SECONDS);
         sound.stop(true);
         write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
         write(Write.delete("bikes", "b1"));
-        stage.world.runFor(90 * SECONDS);
+        stage.world.runFor(secondsAgo * SECONDS);
         stopAll(false);
         damaged.drive.damage(Span.of(Stage.key(bike(0), ROME)));
     }
@@ -211,6 +421,12 @@ class SoundCopyScenarioTest {
             write(put(9, "last"));
         }
         stage.cluster.running().forEach(machine -> machine.stop(true));
+    }
+
+    private Operator.Run beginRecovery() {
+        lost.wipe();
+        stage.cluster.machines.forEach(Machine::start);
+        return new Operator(stage.cluster).begin(true);
     }
 
     private Findings recover() {

@@ -1,57 +1,105 @@
 package dev.meander.server.recovery;
 
+import com.google.common.collect.Maps;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.HomeRow;
+import dev.meander.server.home.LayerCuts;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Place;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.ReplicaRecord;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds out which of some items are deleted, by what can be read of a copy of their home. Those are the items
- * whose version it has given out, and that neither its rows nor its log have, unless a bad block may hold their row.
+ * Finds out where some items are and which are deleted, by what can be read of a copy of their home. Deleted are those that
+ * a drop has cut, and those whose version it has given out and that neither its rows nor its log have, unless a bad block
+ * may hold their row.
  */
 final class Denial implements Disk.RowReader {
-    private final Set<ItemName> denied = new HashSet<>();
+    private final Set<ItemName> asked = new HashSet<>();
+    private final Map<ItemName, HomeRow> rows = new HashMap<>();
+    private final SpanSet skipped = new SpanSet();
 
-    private Denial() {}
+    private final List<Place> items;
 
+    private Denial(List<Place> items) {
+        this.items = items;
+        items.forEach(item -> asked.add(ItemName.of(item.getName())));
+    }
+
+    /** For a sound copy. The span must have all the items' home keys. */
+    static void run(Rebuild home, Span span, List<Place> items, Consumer<RecoveryReply.Builder> done) {
+        Denial denial = new Denial(items);
+        home.read(
+                span,
+                denial,
+                () -> false,
+                () -> done.accept(denial.answer(home.meta(0).build(), Set.of())));
+    }
+
+    /** For any copy. Its log is not applied, since without some rows that could give items other versions. */
     static void run(
             Shelf shelf,
             ReplicaRecord home,
             List<Place> items,
             Consumer<RecoveryReply.Builder> done,
             Consumer<String> failed) {
-        Denial denial = new Denial();
-        List<Place> known = items.stream()
-                .filter(item -> item.getVersion() <= home.getMeta().getMark())
-                .toList();
-        known.forEach(item -> denial.denied.add(ItemName.of(item.getName())));
+        Denial denial = new Denial(items);
+        shelf.read(home, denial, () -> done.accept(denial.answer(home.getMeta(), written(shelf, home))), failed);
+    }
+
+    /** The items that its log may put. */
+    private static Set<ItemName> written(Shelf shelf, ReplicaRecord home) {
+        Set<ItemName> written = new HashSet<>();
         for (Command command : new Tail(home, shelf::record).commands()) {
             command.getHome().getWritesList().stream()
                     .filter(write -> !write.getDelete())
-                    .forEach(write -> denial.denied.remove(ItemName.of(write.getName())));
-            command.getHome().getMend().getRowsList().forEach(row -> denial.denied.remove(ItemName.of(row.getName())));
+                    .forEach(write -> written.add(ItemName.of(write.getName())));
+            command.getHome().getMend().getRowsList().forEach(row -> written.add(ItemName.of(row.getName())));
         }
-        Runnable answer = () -> done.accept(RecoveryReply.newBuilder()
-                .addAllGone(known.stream()
-                        .filter(item -> denial.denied.contains(ItemName.of(item.getName())))
-                        .toList()));
-        shelf.read(home, denial, answer, failed);
+        return written;
+    }
+
+    private RecoveryReply.Builder answer(RangeMeta meta, Set<ItemName> written) {
+        LayerCuts cuts = new LayerCuts(meta);
+        Map<Long, Change> pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
+        RecoveryReply.Builder reply = RecoveryReply.newBuilder();
+        for (Place item : items) {
+            ItemName name = ItemName.of(item.getName());
+            HomeRow row = rows.get(name);
+            boolean listed = row != null && row.exists();
+            boolean unsure = written.contains(name) || skipped.contains(name.homeKey());
+            if (cuts.covers(name, item.getVersion()) || (!listed && !unsure && item.getVersion() <= meta.getMark())) {
+                reply.addGone(item);
+                continue;
+            }
+            if (row != null) {
+                reply.addEvidence(EvidencePage.ofHome(item.getName(), row, pending));
+            }
+            if (unsure) {
+                reply.addUnsure(item);
+            }
+        }
+        return reply;
     }
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
-        if (HomeRow.decode(ByteBuffer.wrap(value)).exists()) {
-            denied.remove(new ItemName(name));
+        ItemName item = new ItemName(name);
+        if (asked.contains(item)) {
+            rows.put(item, HomeRow.decode(ByteBuffer.wrap(value)));
         }
     }
 
@@ -62,6 +110,6 @@ final class Denial implements Disk.RowReader {
 
     @Override
     public void skipped(Span keys) {
-        denied.removeIf(name -> keys.contains(name.homeKey()));
+        skipped.add(keys);
     }
 }

@@ -82,13 +82,19 @@ final class EvidencePage implements Disk.RowReader {
         }
     }
 
-    private void addHome(byte[] name, HomeRow row) {
-        Evidence.Builder home = evidence(Evidence.Kind.HOME, ByteString.copyFrom(name), row.version())
-                .setCell(row.cell());
+    /** @param pending the home's changes, by version */
+    static Evidence.Builder ofHome(ByteString name, HomeRow row, Map<Long, Change> pending) {
+        Evidence.Builder home =
+                evidence(Evidence.Kind.HOME, name, row.version()).setCell(row.cell());
         Change change = pending.get(row.version());
-        if (change != null && change.getName().equals(home.getName())) {
-            home.setPending(change.toBuilder().clearName().clearValue().clearAttributes());
-        } else if (row.exists() && cuts.covers(new ItemName(name), row.version())) {
+        return change != null && change.getName().equals(name)
+                ? home.setPending(change.toBuilder().clearName().clearValue().clearAttributes())
+                : home;
+    }
+
+    private void addHome(byte[] name, HomeRow row) {
+        Evidence.Builder home = ofHome(ByteString.copyFrom(name), row, pending);
+        if (!home.hasPending() && row.exists() && cuts.covers(new ItemName(name), row.version())) {
             // A drop has deleted it, so the ground may rightly lack it.
             home.setCell(HomeRow.NOWHERE).setVersion(row.version() + 1);
         }
@@ -103,8 +109,9 @@ final class EvidencePage implements Disk.RowReader {
     private void addNote(Note note, @Nullable Key kept) {
         if (homes.contains(ItemName.of(note.getName()).homeKey())) {
             Evidence.Kind kind = note.getDeleted() ? Evidence.Kind.DELETED : Evidence.Kind.MOVED;
-            Evidence.Builder evidence = evidence(kind, note.getName(), note.getVersion());
-            add(kept == null ? evidence : evidence.setKeptAt(kept.cell()).setCell(note.getToCell()));
+            Evidence.Builder evidence =
+                    evidence(kind, note.getName(), note.getVersion()).setCell(note.getToCell());
+            add(kept == null ? evidence : evidence.setKeptAt(kept.cell()));
         }
     }
 

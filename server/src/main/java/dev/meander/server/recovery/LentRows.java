@@ -1,5 +1,6 @@
 package dev.meander.server.recovery;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -8,6 +9,8 @@ import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.StepService;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +22,27 @@ import org.jspecify.annotations.Nullable;
 final class LentRows {
     private final RowTable rows = new RowTable();
     private final RowTable gone = new RowTable();
+    private final Set<ByteString> spares = new HashSet<>();
 
     void add(Change arrival) {
         ItemName name = ItemName.of(arrival.getName());
         Key key = StepService.keyOf(arrival);
         RowTable table = arrival.getDeleted() ? gone : rows;
         table.putRow(key, name.bytes(), newer(GroundRows.of(name, arrival), table.take(key, name.bytes())));
+        if (arrival.hasOrigin()) {
+            spares.add(arrival.getName());
+        }
+    }
+
+    /** Whether the item was lent because its row at a later place is lost. */
+    boolean isSpare(ByteString name) {
+        return spares.contains(name);
     }
 
     void clear() {
         rows.deleteRows(Span.GROUND);
         gone.deleteRows(Span.GROUND);
+        spares.clear();
     }
 
     /** Passes a copy's rows on to the reader, with those lent for the span among them. May run on the disk's thread. */

@@ -195,7 +195,7 @@ final class Rebuild {
     }
 
     private List<RangeMeta> replayOn(RowTable rows) {
-        return new TailReplay(factory, records, badBlocks.spans(), rows).run(tail, wanted);
+        return new TailReplay(factory, records, badBlocks.spans(), lent, rows).run(tail, wanted);
     }
 
     private static boolean isKept(Key key, byte[] name) {

@@ -230,12 +230,14 @@ public final class RecoveryService {
 
     private void deny(RecoveryRequest.Deny deny, Consumer<Message.Builder> reply) {
         if (deny.hasSpan()) {
-            rebuild(
-                    deny.getWitness(),
-                    Wire.span(deny.getSpan()),
-                    reply,
-                    built -> GroundDenial.run(
-                            built, Wire.span(deny.getSpan()), deny.getItemsList(), denied -> answer(denied, reply)));
+            Span span = Wire.span(deny.getSpan());
+            rebuild(deny.getWitness(), span, reply, built -> {
+                if (Span.HOMES.overlaps(span)) {
+                    Denial.run(built, span, deny.getItemsList(), denied -> answer(denied, reply));
+                } else {
+                    GroundDenial.run(built, span, deny.getItemsList(), denied -> answer(denied, reply));
+                }
+            });
             return;
         }
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));

@@ -32,6 +32,12 @@ final class StepReplay {
 
     private final Map<ItemName, Doubt> doubts = new LinkedHashMap<>();
 
+    private final LentRows lent;
+
+    StepReplay(LentRows lent) {
+        this.lent = lent;
+    }
+
     void addBadBlock(Span keys) {
         badBlocks.add(keys);
     }
@@ -41,7 +47,7 @@ final class StepReplay {
         for (Change step : command.getSteps().getStepsList()) {
             if (step.hasPatch()) {
                 addPatch(ground, step, steps);
-            } else if (!step.hasCheck()) {
+            } else if (!step.hasCheck() && !sendsOffSpare(step)) {
                 addWhole(step, steps);
             }
         }
@@ -56,6 +62,11 @@ final class StepReplay {
         if (state instanceof GroundState ground) {
             doubts.forEach((name, doubt) -> ground.noteLostWrite(doubt.cell, name, doubt.version));
         }
+    }
+
+    /** The row that it would leave to another range is lost there. */
+    private boolean sendsOffSpare(Change step) {
+        return !step.getArrive() && !step.getDeleted() && lent.isSpare(step.getName());
     }
 
     private void addPatch(GroundState ground, Change patch, List<Change> steps) {

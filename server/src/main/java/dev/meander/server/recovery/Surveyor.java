@@ -1,5 +1,6 @@
 package dev.meander.server.recovery;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.meander.geo.Key;
@@ -77,27 +78,14 @@ final class Surveyor {
                 survey.addCopies(found.copy);
                 continue;
             }
-            Disk.RowReader checker = new Disk.RowReader() {
-                @Override
-                public void row(Key key, byte[] name, byte[] value) {}
-
-                @Override
-                public boolean salvages() {
-                    return true;
-                }
-
-                @Override
-                public void skipped(Span keys) {
-                    found.copy.addDamaged(Wire.of(keys));
-                }
-            };
+            Tail tail = new Tail(found.record, found.shelf::record);
             Runnable goOn = () -> services.loop().execute(() -> addChecked(copies, survey, done));
-            found.shelf.read(
-                    found.record,
-                    checker,
+            check(
+                    found,
+                    Iterables.concat(List.of(found.record), tail.absorbed()).iterator(),
                     () -> {
                         if (found.copy.getDamagedCount() > 0) {
-                            found.copy.addAllPatches(new Tail(found.record, found.shelf::record).patches());
+                            found.copy.addAllPatches(tail.patches());
                         }
                         survey.addCopies(found.copy);
                         goOn.run();
@@ -109,6 +97,29 @@ final class Surveyor {
             return;
         }
         done.accept(survey);
+    }
+
+    /** @param records the copy's own, and those that its log absorbs */
+    private static void check(Found found, Iterator<ReplicaRecord> records, Runnable done, Consumer<String> failed) {
+        if (!records.hasNext()) {
+            done.run();
+            return;
+        }
+        Disk.RowReader checker = new Disk.RowReader() {
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {}
+
+            @Override
+            public boolean salvages() {
+                return true;
+            }
+
+            @Override
+            public void skipped(Span keys) {
+                found.copy.addDamaged(Wire.of(keys));
+            }
+        };
+        found.shelf.read(records.next(), checker, () -> check(found, records, done, failed), failed);
     }
 
     /**

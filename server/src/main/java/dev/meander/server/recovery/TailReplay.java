@@ -21,13 +21,19 @@ final class TailReplay {
     /** By the key at which each starts. */
     private final TreeMap<Key, RangeState> states = new TreeMap<>();
 
-    private final StepReplay replay = new StepReplay();
+    private final StepReplay replay;
 
     /**
      * @param records the copy's, and then those that its tail absorbs
      * @param rows are changed
      */
-    TailReplay(RangeState.Factory factory, List<ReplicaRecord> records, List<Span> badBlocks, RowTable rows) {
+    TailReplay(
+            RangeState.Factory factory,
+            List<ReplicaRecord> records,
+            List<Span> badBlocks,
+            LentRows lent,
+            RowTable rows) {
+        this.replay = new StepReplay(lent);
         this.factory = factory;
         this.rows = rows;
         badBlocks.forEach(replay::addBadBlock);

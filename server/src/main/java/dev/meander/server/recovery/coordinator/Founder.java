@@ -69,9 +69,10 @@ final class Founder {
     }
 
     /** Every server must have been fenced for the plan, and the census taken after that. */
-    CompletableFuture<Void> revive(Plan plan, Spares spares) {
+    CompletableFuture<Void> revive(Plan plan, Lending lending) {
         Map<Copy, Revive.Builder> fromCopies = new LinkedHashMap<>();
-        Multimap<Long, Revive.Builder> byNode = LinkedListMultimap.create();
+        Multimap<Long, Revive.Builder> ground = LinkedListMultimap.create();
+        Multimap<Long, Revive.Builder> others = LinkedListMultimap.create();
         RecoveryRequest.Discard.Builder discard = RecoveryRequest.Discard.newBuilder();
         for (Plan.Revival revival : plan.revivals()) {
             RangeKind kind = RangeKind.of(revival.span().start());
@@ -84,16 +85,17 @@ final class Founder {
                     : fromCopies.computeIfAbsent(
                             source, copy -> Revive.newBuilder().setSource(copy));
             if (request.getRangesCount() == 0) {
-                byNode.put(host, request.setFloor(session.clock()));
+                (kind == RangeKind.GROUND ? ground : others).put(host, request.setFloor(session.clock()));
             }
             request.addRanges(range).addAllRoster(kind == RangeKind.CONTROL ? session.map.servers() : List.of());
             discard.addRevived(RangeHint.newBuilder().setRange(range));
         }
         discard.getRevivedList().forEach(session.map::learn);
         // First, since founding a range may delete a replica that is to lend.
-        return new Lending(session, plan, spares)
-                .run()
-                .thenCompose(_ -> session.each(byNode.keySet(), node -> reviveOn(node, byNode.get(node))))
+        return lending.run()
+                // If this is interrupted, the next run must still find the old homes to ask about the ground's items.
+                .thenCompose(_ -> session.each(ground.keySet(), node -> reviveOn(node, ground.get(node))))
+                .thenCompose(_ -> session.each(others.keySet(), node -> reviveOn(node, others.get(node))))
                 .thenCompose(_ -> session.each(
                         census.answers().keySet(),
                         node -> session.ask(node, RecoveryRequest.newBuilder().setDiscard(discard))));

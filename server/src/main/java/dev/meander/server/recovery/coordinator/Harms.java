@@ -2,7 +2,10 @@ package dev.meander.server.recovery.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Losses;
@@ -23,6 +26,7 @@ final class Harms {
     private final Function<Losses, CompletableFuture<Void>> store;
     private final Tally setBack = new Tally();
     private final Tally gone = new Tally();
+    private final SpanSet badBlocks = new SpanSet();
     private boolean inherited;
     private long cluster;
     private long serial;
@@ -46,6 +50,7 @@ final class Harms {
         serial = saved.getSerial();
         setBack.inherit(saved.getSetBack());
         gone.inherit(saved.getGone());
+        saved.getDamagedList().forEach(keys -> badBlocks.add(Wire.span(keys)));
         if (sameLoss && saved.hasCountedTo()) {
             counted = Wire.key(saved.getCountedTo());
         }
@@ -61,6 +66,17 @@ final class Harms {
         }
     }
 
+    /** Of a best copy. No survey shows it once its range has been founded, and other ranges may still be lost then. */
+    void addBadBlock(Span keys) {
+        changed = true;
+        badBlocks.add(keys);
+    }
+
+    /** Also those that interrupted runs have seen. */
+    SpanSet badBlocks() {
+        return badBlocks;
+    }
+
     /** Before the items that have been added are mended. They include all with a home key before {@code end}. */
     CompletableFuture<Void> save(Key end) {
         if (!changed) {
@@ -70,12 +86,15 @@ final class Harms {
         return send(Losses.newBuilder()
                 .setSetBack(setBack.toSave())
                 .setGone(gone.toSave())
+                .addAllDamaged(Lists.transform(badBlocks.spans(), Wire::of))
                 .setCountedTo(Wire.of(Key.max(counted, end))));
     }
 
     /** Once they have been shown. */
     CompletableFuture<Void> forget() {
-        return setBack.count + gone.count == 0 ? completedFuture(null) : send(Losses.newBuilder());
+        return setBack.count + gone.count == 0 && badBlocks.isEmpty()
+                ? completedFuture(null)
+                : send(Losses.newBuilder());
     }
 
     private CompletableFuture<Void> send(Losses.Builder losses) {

@@ -1,12 +1,12 @@
 package dev.meander.server.recovery.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
@@ -17,6 +17,8 @@ import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,25 +29,33 @@ import java.util.function.Function;
 /**
  * Makes up for the bad blocks of the best copies, before their servers found the ground. Other copies lend their items.
  * The homes would remove those that have been deleted, but they may be lost too. So every copy that can tell is asked
- * here, about the lent items and the best copy's own.
+ * here, about the lent items and the best copy's own. Outside the blocks only {@link Spares} are lent. All goes into the
+ * first state of the new ranges, so an interruption loses none of it.
  */
 final class Lending {
     private final Session session;
     private final Plan plan;
-    private final Spares spares;
+    private final Harms harms;
+    private final long batchBytes;
+    private Spares spares;
 
-    Lending(Session session, Plan plan, Spares spares) {
-        this.spares = spares;
+    /** @param batchBytes how much memory the spares that are traced at a time may take */
+    Lending(Session session, Plan plan, Harms harms, long batchBytes) {
         this.session = session;
         this.plan = plan;
+        this.harms = harms;
+        this.batchBytes = batchBytes;
+        this.spares = new Spares(batchBytes);
     }
 
-    /** One at a time, since each question has a server rebuild a range in memory. */
+    /** One at a time, since each question has a server rebuild a range. */
     CompletableFuture<Void> run() {
-        plan.loans().forEach(loan -> spares.addBadBlock(loan.span()));
+        plan.loans().forEach(loan -> harms.addBadBlock(loan.span()));
         return session.inTurn(plan.loans().iterator(), this::lend)
                 .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::lendPatched))
-                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::takeSpares));
+                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::findSpares))
+                .thenCompose(_ -> lendSpares())
+                .thenCompose(_ -> harms.save(Key.FIRST_HOME));
     }
 
     /** A small block can lie between nearly all keys, so only what the best copy lacks is lent. */
@@ -78,7 +88,8 @@ final class Lending {
                         lender,
                         loan.span(),
                         lacking.stream()
-                                .filter(item -> !gone.contains(placeOf(item)))
+                                .map(Lending::placeOf)
+                                .filter(item -> !gone.contains(item))
                                 .toList(),
                         items -> give(loan.best(), items)));
     }
@@ -105,32 +116,96 @@ final class Lending {
                 revival, (lender, span) -> eachPage(lender, span, best.getPatchesList(), items -> give(best, items)));
     }
 
-    private CompletableFuture<Void> takeSpares(Plan.Revival revival) {
+    private CompletableFuture<Void> findSpares(Plan.Revival revival) {
         List<Copy> copies = revival.copies();
-        if (plan.loans().isEmpty()
-                || spares.isFull()
+        if (harms.badBlocks().isEmpty()
                 || !Span.GROUND.overlaps(revival.span())
                 || copies.stream()
                         .allMatch(
                                 copy -> copy.getLastIndex() == copies.getFirst().getLastIndex())) {
             return completedFuture(null);
         }
-        Set<ByteString> held = new HashSet<>();
+        Map<ByteString, Long> held = new HashMap<>();
         return eachPage(copies.getFirst(), revival.span(), List.of(), items -> {
-                    items.forEach(item -> held.add(item.getName()));
+                    items.forEach(item -> held.merge(item.getName(), item.getVersion(), Math::max));
                     return completedFuture(null);
                 })
                 .thenCompose(_ -> eachLender(
                         revival,
-                        (lender, span) -> eachPage(lender, span, List.of(), items -> {
-                            List<Change> lacking = items.stream()
-                                    .filter(item -> !held.contains(item.getName()))
-                                    .toList();
-                            return borrow(lender, span, lacking, found -> {
-                                found.forEach(spares::add);
-                                return completedFuture(null);
-                            });
-                        })));
+                        (lender, span) -> eachPage(
+                                lender,
+                                span,
+                                List.of(),
+                                items -> addSpares(
+                                        items.stream()
+                                                .filter(item ->
+                                                        item.getVersion() > held.getOrDefault(item.getName(), 0L))
+                                                .iterator(),
+                                        new Spares.Source(lender, span, copies.getFirst())))));
+    }
+
+    private CompletableFuture<Void> addSpares(Iterator<Change> items, Spares.Source source) {
+        while (items.hasNext()) {
+            spares.add(placeOf(items.next()), source);
+            if (spares.isFull()) {
+                return lendSpares().thenComposeAsync(_ -> addSpares(items, source), session.loop);
+            }
+        }
+        return completedFuture(null);
+    }
+
+    private CompletableFuture<Void> lendSpares() {
+        Spares batch = spares;
+        spares = new Spares(batchBytes);
+        return new Tracing(session, plan, batch).run().thenCompose(_ -> {
+            Map<Spares.Source, List<Place>> bySource = new LinkedHashMap<>();
+            needed(batch)
+                    .forEach(spare -> bySource.computeIfAbsent(spare.source, _ -> new ArrayList<>())
+                            .add(spare.place));
+            return session.inTurn(bySource.entrySet().iterator(), entry -> {
+                Spares.Source source = entry.getKey();
+                return borrow(
+                        source.lender(),
+                        source.span(),
+                        entry.getValue(),
+                        items -> give(
+                                source.best(),
+                                Lists.transform(
+                                        items,
+                                        item -> item.toBuilder()
+                                                .setOrigin(item.getCell())
+                                                .build())));
+            });
+        });
+    }
+
+    /** Also lists the harm that no home will be left to tell the comparison of. */
+    private List<Spares.Spare> needed(Spares batch) {
+        Set<Long> patches = new HashSet<>();
+        SpanSet emptyHomes = new SpanSet();
+        for (Plan.Revival revival : plan.revivals()) {
+            if (revival.copies().isEmpty()) {
+                emptyHomes.add(revival.span());
+            } else {
+                patches.addAll(revival.copies().getFirst().getPatchesList());
+            }
+        }
+        SpanSet badBlocks = harms.badBlocks();
+        List<Spares.Spare> needed = new ArrayList<>();
+        for (Spares.Spare spare : batch.all()) {
+            if (spare.leadsTo(badBlocks, patches)) {
+                needed.add(spare);
+                if (emptyHomes.contains(spare.name().homeKey())) {
+                    harms.add(spare.name(), Verdict.Harm.SET_BACK);
+                }
+            } else if (spare.isUntraced()
+                    && !badBlocks.contains(spare.key())
+                    && !patches.contains(spare.place.getVersion())) {
+                // No loan has taken it. Far more of those have been deleted than have moved into the block.
+                harms.add(spare.name(), Verdict.Harm.LOST);
+            }
+        }
+        return needed;
     }
 
     /** A copy from before an earlier recovery may hold what has been deleted since. */
@@ -153,14 +228,14 @@ final class Lending {
 
     /** Gets the whole of items that have been listed. Others may share their versions. */
     private CompletableFuture<Void> borrow(
-            Copy lender, Span span, List<Change> listed, Function<List<Change>, CompletableFuture<?>> take) {
-        Set<Place> wanted = listed.stream().map(Lending::placeOf).collect(toSet());
+            Copy lender, Span span, List<Place> listed, Function<List<Change>, CompletableFuture<?>> take) {
+        Set<Place> wanted = Set.copyOf(listed);
         return listed.isEmpty()
                 ? completedFuture(null)
                 : eachPage(
                         lender,
                         span,
-                        Lists.transform(listed, Change::getVersion),
+                        Lists.transform(listed, Place::getVersion),
                         items -> take.apply(items.stream()
                                 .filter(item -> wanted.contains(placeOf(item)))
                                 .toList()));

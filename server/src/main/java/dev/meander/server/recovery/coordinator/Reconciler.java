@@ -17,6 +17,7 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
+import dev.meander.server.recovery.EvidenceOrder;
 import dev.meander.wire.Change;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Evidence;
@@ -25,7 +26,7 @@ import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,9 +52,9 @@ final class Reconciler {
     private static final int ITEM_BYTES = 400;
 
     private final Session session;
-    private final Spares spares;
     private final Claims claims;
     private final SpanSet revived;
+    private final SpanSet badBlocks;
     private final long passBytes;
     private final Consumer<String> progress;
     /** Of the next pass, in cells. */
@@ -65,13 +66,20 @@ final class Reconciler {
 
     /**
      * @param revived the keys whose ranges may have gone back in time
+     * @param badBlocks the keys at which the ground may lack rows that its copies once had
      * @param items about how many there are
      */
-    Reconciler(Session session, Spares spares, SpanSet revived, long items, long passBytes, Consumer<String> progress) {
+    Reconciler(
+            Session session,
+            SpanSet revived,
+            SpanSet badBlocks,
+            long items,
+            long passBytes,
+            Consumer<String> progress) {
         this.session = session;
-        this.spares = spares;
         this.claims = new Claims(session);
         this.revived = revived;
+        this.badBlocks = badBlocks;
         this.passBytes = passBytes;
         this.progress = progress;
         this.width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), items * ITEM_BYTES / passBytes + 1);
@@ -148,13 +156,8 @@ final class Reconciler {
                 });
     }
 
-    /** Adds the spares, and the rows that the ground has kept of items which had left it. */
+    /** Adds the rows that the ground has kept of items which had left it. */
     private CompletableFuture<Rescue> recall(List<Suspect> suspects, Rescue rescue) {
-        suspects.stream()
-                .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
-                .map(suspect -> spares.of(suspect.evidence))
-                .filter(Objects::nonNull)
-                .forEach(rescue::add);
         List<Place> notes = suspects.stream()
                 .filter(suspect -> rescue.covers(suspect.name()))
                 .map(Suspect::keptRow)
@@ -279,7 +282,8 @@ final class Reconciler {
                     pass.take().forEach((name, evidence) -> {
                         long mark = markAt.applyAsLong(name.homeKey());
                         Verdict verdict = Verdict.of(evidence, mark, revived);
-                        if (verdict.changesAnything() || verdict.harm() != Verdict.Harm.NONE) {
+                        if (verdict.changesAnything()
+                                || (verdict.harm() != Verdict.Harm.NONE && !isOutlived(evidence, markAt))) {
                             suspects.add(new Suspect(evidence, mark, verdict, verdict.keptRow(evidence, markAt)));
                         }
                     });
@@ -287,34 +291,33 @@ final class Reconciler {
                 });
     }
 
+    /**
+     * Whether only notes are left of the item, and the last leads to ground that did get it, since that has forgotten a
+     * later note or erased a later drop. So it was deleted there, unless a bad block has taken its row or its next note.
+     */
+    private boolean isOutlived(List<Evidence> evidence, ToLongFunction<Key> floorAt) {
+        Evidence last = Collections.max(evidence, EvidenceOrder.BY_AGE);
+        // 0.3.0 does not say where a note leads.
+        if (last.getCell() == 0 || !evidence.stream().allMatch(each -> each.getKind() == Evidence.Kind.MOVED)) {
+            return false;
+        }
+        Key key = ItemName.of(last.getName()).groundKey(last.getCell());
+        Key notes = requireNonNull(session.map.route(key)).span().start();
+        return floorAt.applyAsLong(key) >= last.getVersion() && !badBlocks.contains(key) && !badBlocks.contains(notes);
+    }
+
     /** Notes in {@code marks}, at the key where each page begins, the mark of the range that it came from. */
     private CompletableFuture<Void> scan(Span span, Pass pass, Map<Key, Long> marks) {
-        Map<Key, ByteString> resumeAfter = new HashMap<>();
-        return session.walk(span, rest -> {
-            if (Span.HOMES.contains(rest.start()) && !pass.homes().overlaps(rest)) {
-                return completedFuture(rest.end());
+        return EvidenceScan.run(session, span, pass::homes, (start, page) -> {
+            for (Evidence each : page.getEvidenceList()) {
+                pass.add(each);
+                highestVersion = Math.max(highestVersion, each.getVersion());
             }
-            RecoveryRequest.Scan.Builder scan = RecoveryRequest.Scan.newBuilder()
-                    .setEnd(Wire.of(rest.end()))
-                    .setAfterName(resumeAfter.getOrDefault(rest.start(), ByteString.EMPTY))
-                    .setHomes(Wire.of(pass.homes()));
-            return session.askLeader(rest.start(), RecoveryRequest.newBuilder().setScan(scan))
-                    .thenApply(page -> {
-                        Key next = Wire.key(page.getNext());
-                        for (Evidence each : page.getEvidenceList()) {
-                            pass.add(each);
-                            highestVersion = Math.max(highestVersion, each.getVersion());
-                        }
-                        // A revival raises the floor, which then tells nothing of the notes.
-                        boolean raised = Span.GROUND.contains(rest.start()) && revived.contains(rest.start());
-                        drops.deletions(page, raised).forEach(pass::add);
-                        marks.put(rest.start(), raised ? page.getFloorWhenLost() : page.getMark());
-                        highestVersion = Math.max(highestVersion, page.getMark());
-                        if (!page.getAfterName().isEmpty()) {
-                            resumeAfter.put(next, page.getAfterName());
-                        }
-                        return next;
-                    });
+            // A revival raises the floor, which then tells nothing of the notes.
+            boolean raised = Span.GROUND.contains(start) && revived.contains(start);
+            drops.deletions(page, raised).forEach(pass::add);
+            marks.put(start, raised ? page.getFloorWhenLost() : page.getMark());
+            highestVersion = Math.max(highestVersion, page.getMark());
         });
     }
 

@@ -67,7 +67,6 @@ public final class Recovery {
     private final long passBytes;
     private final Consumer<String> progress;
     private final Report report;
-    private final Spares spares;
     private final Looks looks;
 
     /**
@@ -86,7 +85,6 @@ public final class Recovery {
         this.session = new Session(loop, network);
         this.surveys = new Census.Taker(session, seeds, cluster);
         this.passBytes = passBytes;
-        this.spares = new Spares(passBytes / 4);
         this.progress = progress;
         this.report = new Report(session);
         this.looks = new Looks(session, store);
@@ -205,7 +203,7 @@ public final class Recovery {
         return fence(state, consent).thenCompose(fenced -> {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
             return new Founder(session, fenced.census)
-                    .revive(fenced.plan, spares)
+                    .revive(fenced.plan, new Lending(session, fenced.plan, report.harms, passBytes / 4))
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> mend(fenced))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
@@ -459,7 +457,7 @@ public final class Recovery {
                 .mapToLong(Copy::getItems)
                 .sum();
         // Each item is counted at its home and on the ground. Held ground has always been revived.
-        return new Reconciler(session, spares, held(), items / 2, passBytes, progress);
+        return new Reconciler(session, held(), report.harms.badBlocks(), items / 2, passBytes, progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
-import dev.meander.wire.Change;
-import dev.meander.wire.Evidence;
-import java.util.List;
-import java.util.stream.IntStream;
+import dev.meander.wire.Copy;
+import dev.meander.wire.Place;
 import org.junit.jupiter.api.Test;
 
 class SparesTest {
@@ -15,18 +13,16 @@ class SparesTest {
     @Test
     void tinyItemsCountWithWhatTheyTakeInMemory() {
         Spares spares = new Spares(100_000);
-        spares.addBadBlock(Span.GROUND);
-        List<ByteString> names = IntStream.range(0, 5000)
-                .mapToObj(number -> ByteString.copyFromUtf8("\1a" + number))
-                .toList();
+        Spares.Source source = new Spares.Source(Copy.getDefaultInstance(), Span.GROUND, Copy.getDefaultInstance());
 
-        names.forEach(name -> spares.add(Change.newBuilder().setName(name).build()));
+        for (int number = 0; number < 5000 && !spares.isFull(); number++) {
+            spares.add(
+                    Place.newBuilder()
+                            .setName(ByteString.copyFromUtf8("\1a" + number))
+                            .build(),
+                    source);
+        }
 
-        assertThat(names.stream()
-                        .filter(name -> spares.of(List.of(
-                                        Evidence.newBuilder().setName(name).build()))
-                                != null)
-                        .count())
-                .isBetween(100L, 500L);
+        assertThat(spares.all()).hasSizeBetween(100, 500);
     }
 }
