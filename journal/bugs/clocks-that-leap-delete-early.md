@@ -52,8 +52,12 @@ No monotonic clock then spans the outage. Take two histories with the same disks
 |---|---|---|
 | Early | Off for a day | Off for a minute, and the clocks leapt a day ahead |
 | Late | The clocks were set back an hour for good, then off for 61 minutes | They dipped an hour, were off for a minute, and were set right |
+| Late | Off for an hour, and the clocks were set back by an hour meanwhile | Off for a second |
 
 The servers see the same in both, and an item with half an hour left must go in one and stay in the other. So no rule is right in both, short of a clock outside the cluster. Never counting an outage would
-end early deletes, but make every item late after every loss of power. We trust the wall clocks in the first row, and keep the item in the second.
+end early deletes, but make every item late after every loss of power. We trust the wall clocks in the first row, and keep the item in the others.
+
+Where a few machines did not reboot, their uptimes could advance the time. But a server whose process was down while most machines were paused has saved a time that is ahead of the cluster's, and looks the same.
+Following it would delete early, so such items stay late.
 
 The expected failures are `clocksThatLeapWhileAllMachinesAreOffDeleteNothingEarly` and `timePassesWhileAllMachinesAreOffForLongerThanTheirClocksWereSetBack`.

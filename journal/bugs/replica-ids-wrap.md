@@ -17,7 +17,11 @@ An id holds 23 bits of the generation, and `ReplicaTable.wasRemoved` and `Inbox`
 ## Left to try
 
 Nothing was built. Comparing within half the circle, as TCP does, would fail after 4 million changes instead, since a split passes on ids of any age. A narrow window would let a stale copy revive
-a removed replica that has forgotten its votes. An exact order needs the generation in each removed replica's mark and in Raft's messages, which is a new cluster version.
+a removed replica that has forgotten its votes. Refusing a move at the wrap would be worse than the bug: the range could never be repaired again, while now only servers that held it before turn it away.
+
+An exact order needs the generation beside the id. A server holds one replica of a range at a time, so of two descriptors that list different replicas on it, the higher generation has the later one.
+A removed replica's mark could carry that, since 0.3.0 reads only its first eight bytes, and copies and splits come with descriptors. Raft's messages do not, so `Inbox` would have to stop removing a replica
+for a message to a higher id, and leave that to the copy. That changes every move back to a former holder.
 
 Those marks are never dropped either. Each is a few dozen bytes for a range that has left the server, and is what keeps a late copy out.
 
