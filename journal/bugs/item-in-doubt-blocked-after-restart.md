@@ -21,19 +21,20 @@ A write that runs out of time on its stamp is `unavailable`, and says why.
 
 Saving a time ahead of the clock would close that gap too, but each quick restart would then push the whole cluster's clock on, and shorten the life of receipts.
 
-## What is left
+That left disks restored from snapshots, and a long `checkpoint.ms`. The client cannot give the item a new id, since the write in doubt would be accepted once the clock had caught up. Nor may a server follow a client's stamp.
 
-Disks that are restored from snapshots still take the clock back, if the wall clocks are behind it. The client cannot give the item a new id, since it cannot know that the write in doubt is gone for good:
-that write would be accepted once the clock had caught up. Nor may a server follow a client's stamp. So the item is refused to that client for as long as the clock went back. Other clients can write it.
+So the write now says that its stamp has to outrank a doubt, and from cluster version 2 a home takes it however far ahead it is. Its version comes from the clock, which no client moves. A version had to exceed its stamp only so
+that the receipt would outlast it, and a receipt now lasts until both are forgotten. Older entries lack the flag and older receipts have the lower stamp, so they mean what they did.
 
-With `checkpoint.ms` raised, the clock may go back by that much. A first version also put it in each batch of the log, which covered that. But those nine bytes changed the timing of
+An attempt to put the clock in each batch of the log covered only `checkpoint.ms`. Its nine bytes also changed the timing of
 `GoodputScenarioTest.goodputHoldsAtThreeTimesCapacity` on three servers, whose 99th percentile went from 1.3 to 2.3 s, over its limit of 2 s. Seven other seeds gave 1.0 to 1.6 s either way.
-That points to a rare slow case in admission, which was not found and is still there.
 
 ## Cost
 
-A lone server, when idle, now writes a small checkpoint each second, as those with peers already did.
+A lone server, when idle, writes a small checkpoint each second, as those with peers already did.
+
+Such a receipt stays until the clock has caught up, also if its item is deleted. A row takes 64 of them, and refuses further clients that are ahead. A home that `recover` revives without the receipt cannot tell a late copy of that write from a new one.
 
 ## Test
 
-`VersionClockScenarioTest`, whose case with restored disks is expected to fail.
+`VersionClockScenarioTest`, and the two tests of stamps ahead in `HomeStateTest`.

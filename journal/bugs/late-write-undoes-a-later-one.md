@@ -23,7 +23,7 @@ The first fix never changed the id once any write had been in doubt. A model tha
 ## Cost
 
 Each thread of a client lists up to 16,384 items. If it must forget one, or loses its writes to a throw, it keeps its id for 20 minutes, by when TCP has given up on the request.
-If the servers' clock falls behind a write in doubt, that item is refused to that client until it has caught up. No server changes.
+If the servers' clock falls behind a write in doubt, that item [needs cluster version 2](item-in-doubt-blocked-after-restart.md).
 
 ## Test
 

@@ -132,7 +132,12 @@ class StreamTest {
     @Test
     void theNamesOfALargeReplyAreRememberedInSlicesWithOtherWorkBetween() {
         Scope scope = new Scope(
-                new Cluster(cluster.loop, cluster, List.of("n:1"), new AtomicLong(), new Stamps(cluster.loop)),
+                new Cluster(
+                        cluster.loop,
+                        cluster,
+                        List.of("n:1"),
+                        new AtomicLong(),
+                        new Stamps(cluster.loop, new AtomicLong())),
                 ClientOptions.of("n:1"),
                 new Scope.Group(new Usage()),
                 Long.MAX_VALUE,

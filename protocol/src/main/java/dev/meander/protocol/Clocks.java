@@ -12,5 +12,11 @@ public final class Clocks {
     /** The share of the retention for which a reader may count on notes. The rest covers {@link #DRIFT}. */
     public static final double USABLE_RETENTION = 0.9;
 
+    /**
+     * A drop outdates the writes of its layer that were stamped so long before it. Later ones keep their receipts, which
+     * covers a retry after a change of leader. Keeping all would make a drop as slow as the import before it.
+     */
+    public static final long DROP_GRACE_MICROS = 2_000_000;
+
     private Clocks() {}
 }

@@ -6,11 +6,9 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
-import dev.meander.client.MeanderException;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -33,7 +31,7 @@ class VersionClockScenarioTest {
         Map<Machine, DiskImage> copies = new HashMap<>();
         stage.cluster.machines.forEach(machine -> copies.put(machine, machine.drive.image.copy()));
         restartUnderAWrite(stage, machine -> machine.restore(copies.get(machine)));
-        showThatTheItemIsRefused(stage);
+        stage.put(bike(0), stage.town.place());
     }
 
     @Test
@@ -41,16 +39,7 @@ class VersionClockScenarioTest {
         Stage stage = new Stage(1, 3, Map.of("checkpoint.ms", "60000"));
         stage.put(bike(0), stage.town.place());
         restartUnderAWrite(stage, _ -> {});
-        showThatTheItemIsRefused(stage);
-    }
-
-    private static void showThatTheItemIsRefused(Stage stage) {
-        KnownIssue.shows("UNAVAILABLE: the write's stamp is ahead", () -> {
-            MeanderException error =
-                    stage.client.writeNow(Edit.put(bike(0), stage.town.place())).error();
-            assertThat(error == null ? null : error.code() + ": " + error.getMessage())
-                    .isNull();
-        });
+        stage.put(bike(0), stage.town.place());
     }
 
     /** The last version is 50 s old by then, and the wall clocks are further behind. */

@@ -66,7 +66,7 @@ public final class ClientLoop {
         this.onLoop = onLoop;
         this.options = options;
         this.lasting = new Fuse(loop, this::broke);
-        this.stamps = new Stamps(loop);
+        this.stamps = new Stamps(loop, usage.highestDoubt);
         this.session = new Session(new Fuse(loop, this::broke), network, options, usage, stamps);
         this.readIntake = new Intake(
                 lasting,

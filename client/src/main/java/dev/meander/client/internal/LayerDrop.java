@@ -4,6 +4,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.Locate;
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.LayerNames;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
@@ -13,6 +14,8 @@ import java.util.function.LongConsumer;
 /**
  * Has the servers drop a layer. The first request only gets the drop a name, under which all later ones start it or ask
  * how far it is. So a request that comes late or twice deletes nothing more.
+ *
+ * <p>It takes only a name that outdates the client's earlier writes in doubt, or one of those could come after it.
  */
 public final class LayerDrop {
     private final Scope scope;
@@ -20,11 +23,15 @@ public final class LayerDrop {
     private final LongConsumer onDeleted;
     private DropReply last;
 
+    /** The stamp that the drop must outdate. */
+    private long doubt;
+
     /** @param restore unless 0, the number of the only restore that the drop may end */
     public LayerDrop(Scope scope, String layer, long restore, LongConsumer onDeleted) {
         this.scope = scope;
         this.restore = restore;
         this.onDeleted = onDeleted;
+        this.doubt = scope.cluster.peers.stamps.highestDoubt();
         this.last = DropReply.newBuilder()
                 .setDrop(Drop.newBuilder().setLayer(layer))
                 .build();
@@ -42,6 +49,15 @@ public final class LayerDrop {
             onDeleted.accept(reply.getDeleted());
             return;
         }
+        if (last.getDrop().getStamp() == 0 && doubt != 0) {
+            long stamp = reply.getDrop().getStamp();
+            // A stamp is further ahead only if the servers' clock has gone back, which may be by years.
+            doubt = Math.min(doubt, stamp + Clocks.DROP_GRACE_MICROS);
+            if (doubt >= stamp - Clocks.DROP_GRACE_MICROS) {
+                askAgainIn(doubt + Clocks.DROP_GRACE_MICROS - stamp);
+                return;
+            }
+        }
         if (reply.getSteps() != last.getSteps()) {
             scope.renew();
         }
@@ -51,5 +67,14 @@ public final class LayerDrop {
                 "the drop has not ended, and may yet: "
                         + (reply.getObstacle().isEmpty() ? error.getMessage() : reply.getObstacle())));
         start();
+    }
+
+    private void askAgainIn(long serverMicros) {
+        scope.cluster.loop.schedule((long) (1000 * serverMicros * Clocks.DRIFT), () -> {
+            if (!scope.hasEnded()) {
+                scope.renew();
+                start();
+            }
+        });
     }
 }

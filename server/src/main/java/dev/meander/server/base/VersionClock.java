@@ -5,7 +5,7 @@ import dev.meander.protocol.Loop;
 /**
  * Microseconds that never run backwards and catch up with any later reading from another server. Versions come from
  * it so that those of different homes stay close, which keeps floor refusals rare. Safety does not rest on it.
- * A server saves it about once a second and resumes from there, since an item whose write is in doubt takes no lower stamp.
+ * A server saves it about once a second and resumes from there, so that clients' stamps are seldom ahead of it.
  *
  * <p>No client can move it. A write's stamp and its folded puts may take a version ahead of the clock, but only by
  * {@link #MAX_LEAD_MICROS}, and the clock catches up with a version only to within that much.
@@ -30,7 +30,12 @@ public final class VersionClock {
 
     /** Half of the lead is left for folded puts. */
     public boolean admitsStamp(long stamp) {
-        return stamp <= now() + MAX_LEAD_MICROS / 2;
+        return admitsStamp(stamp, now());
+    }
+
+    /** Likewise, by a reading that has been logged. */
+    public static boolean admitsStamp(long stamp, long reading) {
+        return stamp <= reading + MAX_LEAD_MICROS / 2;
     }
 
     public boolean admitsVersion(long version) {

@@ -76,7 +76,7 @@ final class HomeLog {
         }
         long version = Math.max(
                 Math.max(highestVersion, home.state.highestVersion()) + write.getFolded() + 1,
-                Math.max(write.getStamp() + 1, home.services.clock().now()));
+                HomeState.leastVersion(write, home.services.clock().now()));
         if (write.getFolded() > 0 && !home.services.clock().admitsVersion(version)) {
             turn.refuseSoon(Overload.refuse(
                     home.services.counters(), WRITES_ITEM_BUSY, "a home takes a million puts a second at most"));

@@ -21,8 +21,17 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     private static final int CONFLICT = 2;
     private static final byte DEADLINE = 0x40;
 
-    /** A client's last write of this name and how it went. It expires when its home has forgotten its version. */
-    public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {}
+    /** A client's last write of this name and how it went. It expires when its home has forgotten its version and its stamp. */
+    public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {
+        /** The version at which one expires. */
+        static long lapse(long stamp, long version) {
+            return stamp < version ? version : Math.min(stamp, Long.MAX_VALUE - 1) + 1;
+        }
+
+        boolean outlasts(long forgotten) {
+            return lapse(stamp, version) > forgotten;
+        }
+    }
 
     public HomeRow(long cell, long version, List<Receipt> receipts) {
         this(cell, version, 0, receipts);
@@ -90,18 +99,26 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     @Nullable
     Receipt receiptOf(long client, long forgotten) {
         for (Receipt receipt : receipts) {
-            if (receipt.client == client && receipt.version > forgotten) {
+            if (receipt.client == client && receipt.outlasts(forgotten)) {
                 return receipt;
             }
         }
         return null;
     }
 
+    /** How many of the other clients' receipts last longer than their versions. */
+    long receiptsAhead(long forgotten, long client) {
+        return receipts.stream()
+                .filter(receipt ->
+                        receipt.client != client && receipt.stamp >= receipt.version && receipt.outlasts(forgotten))
+                .count();
+    }
+
     /** The receipts that have not expired, with {@code newest}, if given, in place of its client's last. */
     List<Receipt> liveReceipts(long forgotten, @Nullable Receipt newest) {
         List<Receipt> live = new ArrayList<>(receipts.size() + 1);
         for (Receipt receipt : receipts) {
-            if (receipt.version > forgotten && (newest == null || receipt.client != newest.client)) {
+            if (receipt.outlasts(forgotten) && (newest == null || receipt.client != newest.client)) {
                 live.add(receipt);
             }
         }

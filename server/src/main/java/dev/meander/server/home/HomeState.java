@@ -9,6 +9,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.HomeRow.Receipt;
 import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
@@ -39,6 +40,11 @@ public final class HomeState implements RangeState {
     /** A change whose ground stays down must not keep every later receipt of its home for good, only for a stall and this. */
     private static final long MAX_HELD_BACK_MICROS = 30_000_000;
 
+    /** For one name. They may last for any time, and its row must not grow without bound. */
+    private static final int MAX_RECEIPTS_AHEAD = 64;
+
+    private static final Decision CROWDED =
+            refusal(Failure.Code.STALE_STAMP, "too many clients' stamps for this item are ahead of the servers' clock");
     private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
     private static final Decision NOT_DUE = refusal(Failure.Code.CONFLICT, "the item has not expired");
     private static final Decision STALE =
@@ -372,11 +378,14 @@ public final class HomeState implements RangeState {
         if (last != null && last.stamp() == write.getStamp()) {
             return new Decision(result(last), null, last.existed(), true);
         }
-        // A write's version is above its stamp, so any write whose receipt has expired fails the second test.
+        // A receipt lasts until its stamp is forgotten, so any write whose receipt has expired fails the second test.
         if ((last != null && write.getStamp() < last.stamp())
                 || write.getStamp() < forgotten
                 || cuts.mayHaveCleared(name, write.getStamp())) {
             return STALE;
+        }
+        if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.getClient()) >= MAX_RECEIPTS_AHEAD) {
+            return CROWDED;
         }
         Failure fenced = fence.admit(name, write);
         if (fenced != null) {
@@ -384,7 +393,7 @@ public final class HomeState implements RangeState {
         }
         boolean exists = isItem(name, row);
         highestVersion += Integer.toUnsignedLong(write.getFolded());
-        long version = nextVersion(Math.max(batch.getClock(), write.getStamp() + 1));
+        long version = nextVersion(leastVersion(write, batch.getClock()));
         boolean conflict = write.getUnmet()
                 || (write.getIfAbsent() && exists)
                 || (needsItem(write) && !exists)
@@ -403,6 +412,15 @@ public final class HomeState implements RangeState {
                         ? batch.getLatestMs() + write.getTtlMs()
                         : write.hasPatch() && exists ? row.deadline() : 0;
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch.getNamesBases(), changes);
+    }
+
+    /** A version is above its write's stamp, unless that would take it ahead of the clock. */
+    static long leastVersion(Write write, long clock) {
+        return isAhead(write, clock) ? clock : Math.max(clock, write.getStamp() + 1);
+    }
+
+    private static boolean isAhead(Write write, long clock) {
+        return write.getOutranksDoubt() && !VersionClock.admitsStamp(write.getStamp(), clock);
     }
 
     /** The row of a dropped item still says where the ground may have it, so a write departs from there. */

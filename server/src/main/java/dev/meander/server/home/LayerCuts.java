@@ -2,6 +2,7 @@ package dev.meander.server.home;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * as long as a receipt, to tell a repeat of its drop, or of a write whose receipt went with its row.
  */
 public final class LayerCuts {
-    /** Covers a retry after a change of leader. Keeping all receipts would make a drop as slow as the import before it. */
-    private static final long RECEIPTS_KEPT_MICROS = 2_000_000;
-
     private final ListMultimap<String, Cut> byLayer = LinkedListMultimap.create();
 
     /** See {@code RangeMeta.forgotten_drop}. */
@@ -56,7 +54,7 @@ public final class LayerCuts {
 
     /** The receipts of the dropped rows go with them up to this version, and later ones expire as usual. */
     static long clearsReceiptsUpTo(Cut cut) {
-        return cut.getDrop().getStamp() - RECEIPTS_KEPT_MICROS;
+        return cut.getDrop().getStamp() - Clocks.DROP_GRACE_MICROS;
     }
 
     List<Cut> all() {

@@ -13,7 +13,7 @@ import java.util.function.IntConsumer;
  */
 final class PageReceipts {
     /** Fills a place that its row no longer needs. It counts as expired. */
-    private static final Receipt BLANK = new Receipt(0, 0, 0, false, false);
+    private static final Receipt BLANK = new Receipt(0, -1, 0, false, false);
 
     private static final int FIELDS = 3;
     private static final int EXISTED = 1;
@@ -32,7 +32,7 @@ final class PageReceipts {
     private long[] fields;
 
     private int count;
-    /** No receipt has a lower version. */
+    /** No receipt expires at a lower version. */
     private long oldest = Long.MAX_VALUE;
 
     PageReceipts(int expected) {
@@ -116,7 +116,7 @@ final class PageReceipts {
         }
     }
 
-    /** Drops the receipts up to this version, and then reports the row of each. */
+    /** Drops the receipts that have expired by this version, and then reports the row of each. */
     void expire(long forgotten, IntConsumer lost) {
         if (oldest > forgotten) {
             return;
@@ -129,10 +129,10 @@ final class PageReceipts {
         for (int left = heads.length; left > 0; left--, place = next(place)) {
             int head = heads[place];
             heads[place] = 0;
-            if (head != 0 && version(place) <= forgotten) {
+            if (head != 0 && lapse(place) <= forgotten) {
                 losers[dropped++] = row(head);
             } else if (head != 0) {
-                oldest = Math.min(oldest, version(place));
+                oldest = Math.min(oldest, lapse(place));
                 enter(head, fields, place);
             }
         }
@@ -159,7 +159,11 @@ final class PageReceipts {
         fields[FIELDS * place] = receipt.client();
         fields[FIELDS * place + 1] = receipt.stamp();
         fields[FIELDS * place + 2] = receipt.version();
-        oldest = Math.min(oldest, receipt.version());
+        oldest = Math.min(oldest, lapse(place));
+    }
+
+    private long lapse(int place) {
+        return Receipt.lapse(fields[FIELDS * place + 1], version(place));
     }
 
     private long version(int place) {

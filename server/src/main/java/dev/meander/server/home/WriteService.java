@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
+    /** The cluster version from which a receipt lasts until the clock has passed its stamp. */
+    private static final int KEEPS_STAMPS_AHEAD = 2;
+
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
 
@@ -150,7 +153,8 @@ public final class WriteService {
         if (write.getClient() == 0) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id");
         }
-        if (!services.clock().admitsStamp(write.getStamp())) {
+        boolean mayBeAhead = write.getOutranksDoubt() && services.version().current() >= KEEPS_STAMPS_AHEAD;
+        if (!mayBeAhead && !services.clock().admitsStamp(write.getStamp())) {
             return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
         }
         if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {

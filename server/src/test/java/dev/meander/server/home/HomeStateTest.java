@@ -44,6 +44,33 @@ class HomeStateTest {
         assertThat(run(write(1, 100), 5).getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
     }
 
+    @Test
+    void aStampAheadMovesNoVersionAndOutranksItsDoubtUntilTheClockHasPassedIt() {
+        long hour = 3_600_000_000L;
+        Write.Builder ahead = write(1, hour).setOutranksDoubt(true).setDelete(true);
+        WriteResult first = run(ahead, 0);
+        assertThat(first.getVersion()).isBetween(1L, 100L);
+
+        for (long forgotten : new long[] {first.getVersion(), hour - 1, hour}) {
+            forget(forgotten);
+            assertThat(run(ahead, 0)).isEqualTo(first);
+            assertThat(run(write(1, hour - 1), 5).getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+        }
+        forget(hour + 1);
+        assertThat(home.table().has(BIKE)).isFalse();
+        assertThat(run(ahead, 0).getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+    }
+
+    @Test
+    void stampsAheadCannotGrowARowWithoutBound() {
+        for (long client = 1; client <= 1000; client++) {
+            run(write(client, Long.MAX_VALUE).setOutranksDoubt(true), 5);
+        }
+
+        assertThat(home.table().get(BIKE).receipts()).hasSize(64);
+        assertThat(run(write(1001, 100), 6).hasFailure()).isFalse();
+    }
+
     /** An item that the home lacks counts as deleted if its version is up to the mark. */
     @Test
     void aRevivedHomeKeepsItsMarkUntilTheLastMend() {
@@ -139,6 +166,12 @@ class HomeStateTest {
         apply(HomeBatch.newBuilder()
                 .addDone(Place.newBuilder().setName(BIKE.toWire()).setVersion(result.getVersion())));
         return result;
+    }
+
+    private void forget(long version) {
+        home.apply(Command.newBuilder().setForget(version).build(), new Changes());
+        home.rows().saved(version);
+        home.tidy(new Changes());
     }
 
     private Decision[] apply(HomeBatch.Builder batch) {

@@ -4,12 +4,15 @@ import dev.meander.client.internal.rows.HashPage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, and its cluster. */
+/** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its cluster, and its doubts. */
 public final class Usage {
     public static final long MAX_WRITE_BYTES = 256L << 20;
 
     /** Its id: 0 until a thread has found it out, and then the same for good. */
     public final AtomicLong cluster = new AtomicLong();
+
+    /** No write that has ended in doubt has a higher stamp. */
+    public final AtomicLong highestDoubt = new AtomicLong();
 
     public final Intake.Waiting waitingReads = new Intake.Waiting();
     public final Intake.Waiting waitingWrites = new Intake.Waiting();

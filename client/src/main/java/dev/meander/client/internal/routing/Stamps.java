@@ -5,6 +5,7 @@ import dev.meander.protocol.Loop;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Names this client's writes, so that a home can tell a retry from a new write, and a late write from the last. A name is
@@ -23,6 +24,7 @@ public final class Stamps {
     private record Doubt(long client, long stamp, long nanos) {}
 
     private final Loop loop;
+    private final AtomicLong highestDoubt;
 
     /** Oldest first. */
     private final Map<ItemName, Doubt> doubts = new LinkedHashMap<>();
@@ -33,8 +35,15 @@ public final class Stamps {
     /** Until then the id stays, for the sake of writes in doubt that are not on the list. */
     private long keptUntilNanos = Long.MIN_VALUE;
 
-    public Stamps(Loop loop) {
+    /** {@code highestDoubt} is shared by the client's threads. */
+    public Stamps(Loop loop, AtomicLong highestDoubt) {
         this.loop = loop;
+        this.highestDoubt = highestDoubt;
+    }
+
+    /** No write of any of the client's threads that has ended in doubt has a higher stamp. */
+    public long highestDoubt() {
+        return highestDoubt.get();
     }
 
     /** The id that goes with the item's next stamp. */
@@ -44,6 +53,11 @@ public final class Stamps {
         }
         Doubt doubt = doubts.isEmpty() ? null : doubts.get(name);
         return doubt == null ? client : doubt.client;
+    }
+
+    /** Whether the item's next stamp must exceed that of a write in doubt, whatever the servers' clock says. */
+    public boolean isInDoubt(ItemName name) {
+        return !doubts.isEmpty() && doubts.containsKey(name);
     }
 
     /** For a write to a server that has been heard lately. */
@@ -71,6 +85,7 @@ public final class Stamps {
 
     /** A write has ended, and may yet take effect. */
     public void doubted(ItemName name, long itsClient, long stamp) {
+        highestDoubt.accumulateAndGet(stamp, Math::max);
         doubts.remove(name);
         doubts.put(name, new Doubt(itsClient, stamp, loop.nanos()));
         if (doubts.size() > MAX_DOUBTS) {
@@ -82,6 +97,7 @@ public final class Stamps {
 
     /** Writes of unknown items have ended, and may yet take effect. */
     public void doubtAll() {
+        highestDoubt.accumulateAndGet(last, Math::max);
         keptUntilNanos = loop.nanos() + IN_NETWORK_NANOS;
     }
 

@@ -41,6 +41,10 @@ public final class PendingWrite {
 
     /** The id that its stamp belongs to. */
     long client;
+
+    /** It was stamped while an earlier write of its item was in doubt. */
+    boolean outranksDoubt;
+
     /** Some attempt may take effect, so the write can no longer be refused. */
     boolean inDoubt;
 
@@ -144,6 +148,7 @@ public final class PendingWrite {
                 .setValue(UnsafeByteOperations.unsafeWrap(write.value))
                 .setClient(client)
                 .setStamp(stamp)
+                .setOutranksDoubt(outranksDoubt)
                 .setFolded(superseded.size())
                 .setIfAbsent(write.condition == WriteSpec.Condition.ABSENT)
                 .setIfPresent(write.condition == WriteSpec.Condition.PRESENT)
