@@ -32,6 +32,7 @@ public final class ClusterService {
     private final Reporter reporter;
     private final Membership membership;
     private final Gossip gossip;
+    private final ReportQueue reports;
     private @Nullable Controller controller;
     private int forwarded;
 
@@ -42,6 +43,7 @@ public final class ClusterService {
         reporter = new Reporter(host, route, stalls);
         membership = new Membership(host, reporter::serversUp);
         gossip = new Gossip(host);
+        reports = new ReportQueue(host.loop());
     }
 
     public void tick() {
@@ -90,6 +92,8 @@ public final class ClusterService {
         } else if (request.getJoin().getCluster() != 0) {
             JoinRequest greeting = request.getJoin();
             reply.accept(answered(ControlReply.newBuilder().setJoin(membership.greeted(greeting))));
+        } else if (request.getDirect() && request.hasReport()) {
+            reports.add(() -> answerHere(request, reply));
         } else if (request.getDirect()) {
             answerHere(request, reply);
         } else {

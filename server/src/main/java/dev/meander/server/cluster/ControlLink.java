@@ -88,7 +88,7 @@ final class ControlLink implements Detour.Traveller {
     /** Soon enough for a report to go round before this server counts as down, unless the leader is slow and pings would slow it more. */
     @Override
     public boolean isSilent() {
-        return owedNanos < host.loop().nanos() - Math.max(Timing.report(host.map()), SLOW_DELAYS * delayNanos);
+        return owedNanos < host.loop().nanos() - Math.max(Timing.detour(host.map()), SLOW_DELAYS * delayNanos);
     }
 
     @Override

@@ -16,6 +16,8 @@ final class Timing {
     /** Keeps the reports that reach the control range's leader to 500 a second, up to 1,000 servers. */
     private static final long REPORT_PER_SERVER = 2 * MILLI;
 
+    private static final long DETOUR_PER_SERVER = 4 * REPORT_PER_SERVER;
+
     private static final int SERVERS_IN_QUEUE = 50;
 
     /** An answer that comes sooner shows the network, and not a queue. */
@@ -34,6 +36,15 @@ final class Timing {
      */
     static long call(ClusterMap map) {
         return 3 * report(map);
+    }
+
+    /**
+     * After which a server seeks another way to a control leader that has not answered. If the leader is merely behind, all
+     * servers do so at once, and double its queue. So a large cluster waits as long as it can without counting as down.
+     */
+    static long detour(ClusterMap map) {
+        long latest = silence(map) - report(map) - REPORT;
+        return Math.clamp(map.serverCount() * DETOUR_PER_SERVER, report(map), latest);
     }
 
     /**
