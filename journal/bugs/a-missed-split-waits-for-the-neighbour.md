@@ -1,6 +1,4 @@
-# A voter that missed a split waits for the neighbour
-
-This is open.
+# A voter that missed a split waited for the neighbour
 
 ## Found by
 
@@ -12,25 +10,28 @@ A range had two live, confirmed voters and no leader, beside a range that had lo
 
 ## Cause
 
-One of the two voters had no replica of the range. It lagged, and still held the range from which this one had split. A server takes no copy of keys that another of its replicas
-holds. It gets rid of the older replica by applying the split, by a newer copy, or by learning that its keys are whole elsewhere, and each needs a leader of the neighbour.
-With one server out that leader exists, so it takes two.
+One of the two voters had no replica of the range. It lagged, and still held the range from which this one had split. A server took no copy of keys that another of its replicas
+held. It got rid of the older replica by applying the split, by a newer copy, or by learning that its keys were whole elsewhere, and each needed a leader of the neighbour.
 
 The first guess was a false alarm of the new rule. The rule was right.
 
 ## Fix
 
-None. The server could cut the new range's keys out of the older replica, and mark that as damaged, so that it votes but needs a copy. That was not built: the older replica
-may be the last sound copy of the neighbour's keys, its log may still write to the keys that were cut out, and every table of replicas assumes that they do not overlap. It risks
-lost data to shorten an outage that needs two faults and a lagging third server.
+An older replica that has no leader makes way for the copy (`Displacement`). Its ground stays as a remnant, and its term, its vote and the end of its log stay on the disk. It returns with
+that vote, by a copy that is at least as up to date, so the neighbour too serves with one of its other servers back. If it has logged the split, the offer proves that committed, and it applies it.
 
-`LostDisks` does not count such a voter. The first form of that excuse looked only at the older replica's own range, and missed the second seed, where that range had been merged away.
-It now asks whether any range that has the older replica's keys truly lacks a majority, so two ranges cannot excuse each other.
+| Weighed | Why not |
+|---|---|
+| Cut the new keys out of the older replica | Its log may still write to them, and a recovery would replay that. |
+| Remove the older replica for good | The neighbour would then need both of its other servers. |
+| Excuse such a voter in `LostDisks` | We did so at first, and a model reviewing it objected: it changed a fault test to fit the system. The excuse is gone. |
+
+The replica still stays if its log ends in doubt, or holds a split of which no part is known to exist. A range with a doubtful replica can need all its voters anyway.
 
 ## Cost
 
-None.
+It needs cluster version 2. The displaced replica returns by a whole copy, not by the log. A home leaves no remnant: if both of its other disks are then lost, `recover` rebuilds it from the ground.
 
 ## Test
 
-An expected failure in `PendingSplitScenarioTest`.
+`PendingSplitScenarioTest` and `DisplacementScenarioTest`.

@@ -16,7 +16,6 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Command;
 import dev.meander.wire.Message;
 import dev.meander.wire.RaftMessage;
@@ -183,6 +182,6 @@ class PendingSplitScenarioTest {
         resumes.forEach(Runnable::run);
         stage.world.runFor(10 * SECONDS);
         assertThat(stage.client.readNow(question).hits()).hasSize(1);
-        KnownIssue.shows("is unavailable", () -> assertThat(error).isNull());
+        assertThat(error).isNull();
     }
 }

@@ -125,7 +125,7 @@ final class Inbox {
             replica = null;
         }
         if (replica == null) {
-            if (!table.wasRemoved(message.getRange(), message.getTo())) {
+            if (!lifecycle.displacement.isGone(message.getRange(), message.getTo())) {
                 keep(message);
                 peers.to(sender)
                         .addAbsent(

@@ -29,6 +29,7 @@ final class Lifecycle {
     private final RollbackDetector rollback;
     private final Consumer<Replica> onActive;
     final Remnants remnants;
+    final Displacement displacement;
 
     Lifecycle(
             ReplicaHost.Parts parts,
@@ -46,6 +47,7 @@ final class Lifecycle {
         this.rollback = rollback;
         this.onActive = onActive;
         this.services = parts.services();
+        this.displacement = new Displacement(services, table, remnants, persistence, rollback);
     }
 
     Replica add(ReplicaRecord record, RangeState state, Status status) {
@@ -178,7 +180,7 @@ final class Lifecycle {
         persistence.changes().putRecord(-replica.id(), Longs.toByteArray(replica.self()));
     }
 
-    /** Removes a sealed replica. Its ground stays as a remnant, since its successor begins with one copy. */
+    /** Removes a sealed or displaced replica. Its ground stays as a remnant, since its successor may have just one copy. */
     void shelve(Replica replica) {
         if (replica.kind() == RangeKind.GROUND) {
             services.counters().count(REPLICAS_REMOVED);
@@ -187,6 +189,11 @@ final class Lifecycle {
         } else {
             destroy(replica);
         }
+    }
+
+    void displace(Replica replica) {
+        displacement.keepBallot(replica);
+        shelve(replica);
     }
 
     /** As {@link #destroy}, for one whose place a later range takes. See {@link #makeWay}. */
@@ -212,6 +219,7 @@ final class Lifecycle {
     }
 
     void eraseNeedlessRemnants() {
+        displacement.dropNeedlessBallots();
         remnants.wholeElsewhere(
                         members -> rollback.isInTouchWith(
                                 members, services.node(), services.loop().nanos()),

@@ -1,12 +1,13 @@
 package dev.meander.server.range;
 
-import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * A replica that has logged a split and not applied it may be one of only two copies of the new ranges. A snapshot of
@@ -27,19 +28,36 @@ final class PendingSplit {
         if (!end.isBefore(Wire.span(own).end())) {
             return false;
         }
-        boolean logged = false;
+        ClusterMap.Route next = map.route(end);
+        return commitIfProved(raft, applied, part -> exists(part, map))
+                || (isLogged(raft, applied) && (next == null || next.range().getGeneration() <= own.getGeneration()));
+    }
+
+    /** Whether the replica has a split yet to apply. Marks it as committed if the map or that range proves it. */
+    static boolean isLogged(Raft raft, long applied, RangeDescriptor range, ClusterMap map) {
+        return commitIfProved(raft, applied, part -> part.getId() == range.getId() || exists(part, map))
+                || isLogged(raft, applied);
+    }
+
+    private static boolean isLogged(Raft raft, long applied) {
+        return LongStream.rangeClosed(applied + 1, raft.lastIndex())
+                .anyMatch(index -> !partsAt(raft, index).isEmpty());
+    }
+
+    private static boolean commitIfProved(Raft raft, long applied, Predicate<RangeDescriptor> exists) {
         for (long index = applied + 1; index <= raft.lastIndex(); index++) {
-            List<RangeDescriptor> parts =
-                    Commands.of(raft.entry(index)).getSplit().getPartsList();
-            logged |= !parts.isEmpty();
+            List<RangeDescriptor> parts = partsAt(raft, index);
             if (!parts.isEmpty()
-                    && (index <= raft.commit() || Iterables.any(Iterables.skip(parts, 1), part -> exists(part, map)))) {
+                    && (index <= raft.commit() || parts.stream().skip(1).anyMatch(exists))) {
                 raft.learnCommit(index);
                 return true;
             }
         }
-        ClusterMap.Route next = map.route(end);
-        return logged && (next == null || next.range().getGeneration() <= own.getGeneration());
+        return false;
+    }
+
+    private static List<RangeDescriptor> partsAt(Raft raft, long index) {
+        return Commands.of(raft.entry(index)).getSplit().getPartsList();
     }
 
     private static boolean exists(RangeDescriptor part, ClusterMap map) {

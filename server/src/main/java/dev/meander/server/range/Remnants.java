@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that replicas have left behind, until their keys are known to be whole elsewhere.
@@ -34,7 +35,7 @@ import java.util.function.Predicate;
  * <p>The ground of a replica that has moved away <em>lingers</em> for the retention time, however whole it is elsewhere: the
  * disks that it went to may be restored to before they got it. A start begins that time anew.
  *
- * <p>Their record also holds what one run of a recovery leaves for the next, since 0.3.0 could not start with a new kind of record.
+ * <p>Their record also holds the ballots of displaced replicas, and what one run of a recovery leaves for the next, since 0.3.0 could not start with a new kind of record.
  */
 public final class Remnants {
     private static final String MOVED = "moved-";
@@ -49,6 +50,9 @@ public final class Remnants {
     /** By the name that a recovery knows each by. No two share a key, and no replica has one of their keys. */
     private final SortedMap<String, Remnant> byName = new TreeMap<>();
 
+    /** By range: see {@link Displacement}. */
+    private final Map<Long, ReplicaRecord> ballots = new TreeMap<>();
+
     private Look look;
     private Losses losses;
 
@@ -58,6 +62,7 @@ public final class Remnants {
         this.persistence = persistence;
         this.look = saved.getLook();
         this.losses = saved.getLosses();
+        saved.getBallotsList().forEach(ballot -> ballots.put(ballot.getRange().getId(), ballot));
         saved.getRemnantsList()
                 .forEach(remnant -> add(
                         remnant.getRecord(), Lists.transform(remnant.getKeysList(), Wire::span), remnant.getMoved()));
@@ -80,6 +85,22 @@ public final class Remnants {
     public void remember(Losses offered) {
         if (offered.getCluster() != losses.getCluster() || offered.getSerial() > losses.getSerial()) {
             losses = offered;
+            save();
+        }
+    }
+
+    @Nullable
+    ReplicaRecord ballotOf(long range) {
+        return ballots.get(range);
+    }
+
+    void keepBallot(ReplicaRecord ballot) {
+        ballots.put(ballot.getRange().getId(), ballot);
+        save();
+    }
+
+    void dropBallots(Predicate<ReplicaRecord> which) {
+        if (ballots.values().removeIf(which)) {
             save();
         }
     }
@@ -162,7 +183,7 @@ public final class Remnants {
     }
 
     private void save() {
-        RemnantRecords.Builder all = RemnantRecords.newBuilder();
+        RemnantRecords.Builder all = RemnantRecords.newBuilder().addAllBallots(ballots.values());
         byName.values()
                 .forEach(remnant -> all.addRemnantsBuilder()
                         .setRecord(remnant.record)
@@ -171,7 +192,7 @@ public final class Remnants {
         if (look.getCluster() != 0 || losses.getCluster() != 0) {
             all.setLook(look).setLosses(losses);
         }
-        if (byName.isEmpty() && !all.hasLook()) {
+        if (byName.isEmpty() && ballots.isEmpty() && !all.hasLook()) {
             persistence.changes().deleteRecord(SavedState.REMNANTS_RECORD);
         } else {
             persistence

@@ -245,7 +245,7 @@ public final class Replica implements Member {
                     "in_recovery",
                     "range " + id() + " is out of service until `meander recover` has finished");
         }
-        boolean lost = role.lacksMajority(services.loop().nanos());
+        boolean lost = lacksMajority();
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
                 .setCause(lost ? "no_majority" : "")
@@ -256,6 +256,11 @@ public final class Replica implements Member {
                         + whyStuck(lost))
                 .addHints(hint())
                 .build();
+    }
+
+    /** Whether it has known no leader for longer than an election takes. */
+    boolean lacksMajority() {
+        return role.lacksMajority(services.loop().nanos());
     }
 
     private String whyStuck(boolean lacksMajority) {

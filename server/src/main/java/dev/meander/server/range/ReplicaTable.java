@@ -72,6 +72,11 @@ final class ReplicaTable {
         return replica <= removed.getOrDefault(range, 0L);
     }
 
+    /** Only for the very replica that was removed last, which then stands in for the mark. */
+    void readmit(long range) {
+        removed.remove(range);
+    }
+
     /** Whether the map shows that this replica has left its range, or that the range is no more. */
     boolean isSuperseded(RangeDescriptor range, long replica) {
         ClusterMap.Route route = services.map().route(Wire.span(range).start());

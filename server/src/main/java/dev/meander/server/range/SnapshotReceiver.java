@@ -163,7 +163,7 @@ final class SnapshotReceiver {
         RangeDescriptor range = record.getRange();
         Replica existing = table.get(range.getId());
         if (Ids.nodeOf(record.getReplica()) != services.node()
-                || table.wasRemoved(range.getId(), record.getReplica())
+                || lifecycle.displacement.isGone(range.getId(), record.getReplica())
                 || table.isSuperseded(range, record.getReplica())) {
             return "that replica is no more";
         }
@@ -179,14 +179,25 @@ final class SnapshotReceiver {
         if (existing != null && !lifecycle.mayDiscard(existing, range)) {
             return "the replica may hold what no other does";
         }
-        for (Replica other : table.overlapping(Wire.span(range))) {
-            if (other.id() != range.getId() && other.descriptor().getFrozenInto() != range.getId()) {
+        if (lifecycle.displacement.isBehindBallot(record)) {
+            return "the replica has had more than this copy";
+        }
+        for (Replica other : inTheWayOf(range)) {
+            if (lifecycle.displacement.toMakeWayFor(range, other).isEmpty()) {
                 // Most often a parent that has yet to apply the split which will make this replica.
                 services.counters().count(SNAPSHOTS_OVERLAPPING);
                 return "another replica still holds those keys";
             }
         }
         return null;
+    }
+
+    /** The replicas with keys of the range, but for its own and one that it has absorbed. */
+    private List<Replica> inTheWayOf(RangeDescriptor range) {
+        return table.overlapping(Wire.span(range)).stream()
+                .filter(other ->
+                        other.id() != range.getId() && other.descriptor().getFrozenInto() != range.getId())
+                .toList();
     }
 
     private static boolean needs(Replica replica, long index, boolean ifAbsent) {
@@ -199,6 +210,11 @@ final class SnapshotReceiver {
     private void install(ReplicaRecord record, Disk.Stage rows, Runnable saved) {
         Span span = Wire.span(record.getRange());
         Replica replica = table.get(record.getRange().getId());
+        inTheWayOf(record.getRange()).stream()
+                .flatMap(other -> lifecycle.displacement.toMakeWayFor(record.getRange(), other).stream())
+                .distinct()
+                .toList()
+                .forEach(lifecycle::displace);
         for (Replica other : List.copyOf(table.overlapping(span))) {
             if (other.id() != record.getRange().getId()) {
                 services.counters().count(SNAPSHOTS_OVER_MERGE);
@@ -211,7 +227,7 @@ final class SnapshotReceiver {
         }
         lifecycle.erase(span);
         if (replica == null) {
-            residency.loadIfRoom(lifecycle.create(record, state, false));
+            residency.loadIfRoom(lifecycle.create(lifecycle.displacement.readmit(record), state, false));
         } else {
             replica.restore(record, state);
             lifecycle.activateOnceSaved(replica, () -> {});

@@ -60,7 +60,7 @@ public final class LostDisks {
                 .map(machine -> machine.host().self().getId())
                 .collect(toSet());
         for (RangeDescriptor range : cluster.ranges(Span.ALL)) {
-            if (!isLed(cluster, range) && hasMajority(cluster, range, notHeldUp(cluster, range, confirmed))) {
+            if (!isLed(cluster, range) && hasMajority(cluster, range, confirmed)) {
                 // It may be amid an election, as just after a split.
                 cluster.await(
                         "a leader of range " + range.getId() + ", which has its majority",
@@ -75,23 +75,6 @@ public final class LostDisks {
         return !lacksQuorum(cluster, usable)
                 && Stream.concat(Stream.of(range.getMembers()), loggedMembers(cluster, range::equals))
                         .noneMatch(members -> isStuck(cluster, members, usable));
-    }
-
-    /**
-     * A known issue: a server that has missed a split cannot take a copy of the new range while its older replica also has
-     * the keys of a range without a majority.
-     */
-    private static Set<Long> notHeldUp(SimCluster cluster, RangeDescriptor range, Set<Long> confirmed) {
-        return cluster.running().stream()
-                .filter(machine -> machine.ranges().stream()
-                        .map(local -> local.hint().getRange())
-                        .filter(old ->
-                                old.getId() != range.getId() && Wire.span(old).overlaps(Wire.span(range)))
-                        .flatMap(old -> cluster.ranges(Wire.span(old)).stream())
-                        .allMatch(other -> hasMajority(cluster, other, confirmed)))
-                .map(machine -> machine.host().self().getId())
-                .filter(confirmed::contains)
-                .collect(toSet());
     }
 
     /** With most of a larger cluster's holders lost, every range stops. */
