@@ -34,8 +34,11 @@ therefore ended all renewals, and such a drop stayed partial: 28 of 40 items wer
   Raising the home's cut to the newest of those rows was weighed first: after a split of the home, one part's versions say nothing of the other's.
 - A backdated cut of a restore's layer did not end the restore, so a revived home refused all writes. It now ends those that began before it.
 
-What is left: the item still stays if its ground has erased a later drop of another layer, since one stamp stands for all layers, or if the drop began at cluster version 1. Keeping an item is then the lesser harm.
-A stamp for each recent layer would narrow that. Only the version of an item's creation would close it, and that must be in the ground's row, since the home's is what was lost: 8 bytes a row and a new row format, which was not tried.
+- One stamp stood for all layers, so such an item stayed if any other layer had been dropped meanwhile. The ground now keeps a stamp for each of its latest 64 layers (`ErasedDrops`). That alone left 15 of 40, since the home's
+  one stamp has the same fault and its cut was then too low for patches that it did know. So the ground's word now counts for those too.
+
+What is left: the item stays if its ground has erased later drops of more than 64 layers, or if the drop began at cluster version 1, which records nothing. Keeping an item is then the lesser harm.
+A stamp for every layer ever dropped would grow without bound in each range's record. The version of an item's creation would close it, but must be in the ground's row, since the home's is what was lost: 8 bytes a row and a new row format, which was not tried.
 
 ## Cost
 
@@ -44,4 +47,4 @@ Cluster version 2. A drop in doubt may now delete an item as late as the outage 
 ## Test
 
 `DropScenarioTest.aDropReachesAHomeThatHasForgottenItsTimeAndCutsNoOtherTwice`, `HomeDropTest.aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce`, and the rule `drop-renewed` of `sim/mutate`.
-The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `HomeRestoreTest.aBackdatedCutEndsItButNoLaterOne`. `itDoesSoThoughAnotherLayerWasDroppedMeanwhile` is the expected failure of what is left.
+The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `HomeRestoreTest.aBackdatedCutEndsItButNoLaterOne`. `itDoesSoThoughManyLayersWereDroppedMeanwhile` is the expected failure of what is left.

@@ -15,6 +15,7 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
+import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Name;
@@ -320,12 +321,93 @@ class DropScenarioTest {
         Stage stage = withHeldUpDrop();
         call(stage, client -> client.dropLayer("scooters")).join();
         reviveBothHomesAfterUnseenPatches(stage);
+        assertEmptied(stage);
+    }
+
+    /** The ground has one stamp for all but the latest layers. */
+    @Test
+    void itDoesSoThoughManyLayersWereDroppedMeanwhile() {
+        Stage stage = withHeldUpDrop();
+        IntStream.rangeClosed(0, 64)
+                .forEach(i -> call(stage, client -> client.dropLayer("l" + i)).join());
+        reviveBothHomesAfterUnseenPatches(stage);
         stage.world.runFor(15 * World.SECONDS);
 
         long left = call(stage, client -> client.count("bikes")).join();
         KnownIssue.shows(
                 "bikes that are left",
                 () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
+    /** The layer's own home remembers the drop. Later on only the ground of Sydney does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDropThatHasEndedTakesTheItemsOfAHomeAndGroundThatHaveMissedIt(boolean later) {
+        Stage stage = withDistantHome(1);
+        List<Machine> machines = stage.cluster.machines;
+        Point sydney = new Point(-33.9, 151.2);
+        if (later) {
+            stage.split(new Key(Math.max(sydney.cell(), stage.town.place().cell()) & -1L << 56, 0));
+        }
+        withoutPlanner(stage);
+        stage.place(Stage.key(bike(0), sydney), machines.subList(0, 3));
+        stage.place(Stage.key(bike(0), stage.town.place()), machines.subList(3, 6));
+        stage.world.runFor(2 * World.SECONDS);
+        machines.get(5).stop(true);
+        call(stage, client -> client.dropLayer("bikes")).join();
+        IntStream.range(0, BIKES / 2).forEach(number -> stage.put(bike(number), sydney));
+        stage.world.runFor(2 * World.SECONDS);
+        if (later) {
+            passRetention(stage);
+        }
+
+        Findings findings = recoverFromTheStoppedServer(stage);
+
+        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
+                .noneMatch(hit -> hit.item().layer().equals("bikes"));
+        assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(later ? BIKES / 2 : 0);
+        assertThat(findings.setBack().first()).noneMatch(name -> name.layer().equals("bikes"));
+    }
+
+    @Test
+    void aRevivedHomeDoesNotWaitForARestoreThatHasEnded() {
+        Stage stage = withDistantHome(1);
+        withoutPlanner(stage);
+        long restore = beginRestore(stage);
+        IntStream.range(0, BIKES)
+                .forEach(number ->
+                        assertThat(restoreLocker(stage, number, restore)).isCompletedWithValueMatching(Outcome::saved));
+        stage.world.runFor(2 * World.SECONDS);
+        stage.cluster.machines.get(5).stop(true);
+        call(stage, client -> client.endRestore(restore)).join();
+
+        recoverFromTheStoppedServer(stage);
+
+        IntStream.range(0, BIKES)
+                .forEach(number -> assertThat(restoreLocker(stage, BIKES + number, restore))
+                        .isCompletedExceptionally());
+        stage.populate(BIKES);
+    }
+
+    private static CompletableFuture<Outcome> restoreLocker(Stage stage, int number, long restore) {
+        return call(
+                stage,
+                client -> client.write(
+                        Write.put("lockers", "l" + number, 1, 2, new byte[0]).restoring(restore)));
+    }
+
+    private static void withoutPlanner(Stage stage) {
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+    }
+
+    /** The last server is back with its old disk, and the two before it are lost. */
+    private static Findings recoverFromTheStoppedServer(Stage stage) {
+        List<Machine> machines = stage.cluster.machines;
+        machines.subList(3, 5).forEach(machine -> machine.stop(true));
+        machines.get(5).start();
+        loseSteps(stage, _ -> false);
+        return new Operator(stage.cluster).recover();
     }
 
     private static void reviveBothHomesAfterUnseenPatches(Stage stage) {

@@ -164,7 +164,7 @@ final class DropRun {
             // A floor that is ahead of the clock would pull the clock forward.
             after(Math.min(POLL_NANOS, 1000 * (highest - services.clock().now())), this::erase);
         } else {
-            DropStep.Builder builder = step(DropStep.Kind.ERASE);
+            DropStep.Builder builder = step(DropStep.Kind.ERASE).setFirst(first.getFirst());
             cuts.forEach((from, part) -> builder.addCuts(DropStep.HomeCut.newBuilder()
                     .setFrom(from.cell())
                     .setVersion(part.getCut().getVersion())));

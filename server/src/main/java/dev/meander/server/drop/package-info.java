@@ -42,7 +42,9 @@
  *       so this does no harm twice. It spares what has been written since, so the drop is not reported
  *       as a success. The recovery makes these cuts before the revived homes take writes again.
  *   <li>The recovery also deletes the layer's items that such a home knows nothing of, where the ground has not erased the
- *       drop or any later one. Those were written before its end.
+ *       drop or any later one of the layer. Those were written before its end.
+ *   <li>A drop that any ground has erased, or any home has cleared, has had all its cuts. The recovery itself deletes
+ *       what a backdated cut would take from the revived homes, and such items too.
  * </ul>
  */
 package dev.meander.server.drop;

@@ -69,10 +69,7 @@ public final class GroundState implements RangeState {
     private long floor;
     private final long floorWhenLost;
 
-    /** See {@code RangeMeta.erased_drop}. */
-    private long erasedDrop;
-
-    private final long erasedDropWhenLost;
+    private final ErasedDrops erased;
 
     /** In the entry that is being applied. */
     private int forwardBytes;
@@ -93,8 +90,7 @@ public final class GroundState implements RangeState {
         this.forgotten = meta.getForgotten();
         this.floor = meta.getFloor();
         this.floorWhenLost = meta.getFloorWhenLost();
-        this.erasedDrop = meta.getErasedDrop();
-        this.erasedDropWhenLost = meta.getErasedDropWhenLost();
+        this.erased = new ErasedDrops(meta);
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
         this.pages = new Pages(span);
@@ -350,7 +346,7 @@ public final class GroundState implements RangeState {
         }
         if (command.hasDrop()) {
             DropStep step = command.getDrop();
-            erasedDrop = Math.max(erasedDrop, step.getTracked() ? step.getDrop().getStamp() : 0);
+            erased.add(step);
             return erase(new LayerErasure(step), changes);
         }
         StepReply.Builder reply = StepReply.newBuilder();
@@ -539,15 +535,13 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return RangeMeta.newBuilder()
+        return erased.describe(RangeMeta.newBuilder())
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(lastNote)
                 .setForgotten(forgotten)
                 .setFloor(floor)
                 .setFloorWhenLost(floorWhenLost)
-                .setErasedDrop(erasedDrop)
-                .setErasedDropWhenLost(erasedDropWhenLost)
                 .setNotesAtStart(notesAtStart)
                 .build();
     }

@@ -526,6 +526,7 @@ public final class HomeState implements RangeState {
         if (mend.getSetBack()) {
             mend.getCutsList().forEach(step -> take(step, changes));
             cuts.setBack(mend.getMark());
+            fence.catchUp(mend.getRestoreOpen(), mend.getRestoreEnded());
         }
         // A revived home may lag, and its mark says which items it knew. So that must stay until the last mend.
         boolean comparing = mend.getSetBack() && mend.getMark() == 0;

@@ -44,11 +44,15 @@ public final class LayerCuts {
         return drop.getStamp() > Math.max(forgottenDrop, upTo(drop.getLayer()));
     }
 
+    /** As {@link #isNew}, of the copy that this home was revived from. */
+    public boolean wasNewWhenLost(Drop drop) {
+        return drop.getStamp() > Math.max(forgottenDropWhenLost, upTo(drop.getLayer()));
+    }
+
     /** If the copy that this home was revived from had not cut for the drop, any cut that was lost came after all that it holds. */
     long backdatedVersion(DropStep step) {
         Drop drop = step.getDrop();
-        boolean newWhenLost =
-                step.getTracked() && drop.getStamp() > Math.max(forgottenDropWhenLost, upTo(drop.getLayer()));
+        boolean newWhenLost = step.getTracked() && wasNewWhenLost(drop);
         return Math.max(drop.getStamp(), newWhenLost ? markWhenLost : 0);
     }
 

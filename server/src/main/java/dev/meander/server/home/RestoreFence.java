@@ -81,6 +81,12 @@ public final class RestoreFence {
         open = open > ended ? open : 0;
     }
 
+    /** For a revived home: takes up what the others know. */
+    void catchUp(long openElsewhere, long endedElsewhere) {
+        open = Math.max(open, openElsewhere);
+        endUpTo(endedElsewhere);
+    }
+
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return meta.setRestoreOpen(open).setRestoreEnded(ended);
     }

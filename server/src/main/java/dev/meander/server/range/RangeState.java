@@ -91,6 +91,8 @@ public interface RangeState {
                 .setMark(Math.max(left.getMark(), right.getMark()))
                 .setForgotten(Math.min(left.getForgotten(), right.getForgotten()))
                 .setFloor(Math.max(left.getFloor(), right.getFloor()))
+                .addAllErased(left.getErasedList())
+                .addAllErased(right.getErasedList())
                 .setErasedDrop(Math.max(left.getErasedDrop(), right.getErasedDrop()))
                 .build();
     }

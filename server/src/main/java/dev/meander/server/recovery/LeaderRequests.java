@@ -24,6 +24,7 @@ import dev.meander.wire.HomeMend;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.Server;
@@ -139,9 +140,17 @@ final class LeaderRequests {
                     RecallPage rows = new RecallPage(request, span, pageBytes);
                     read(rows, rows::page);
                 } else {
-                    EvidencePage rows =
-                            new EvidencePage(request, span, replica.state().meta(), pageBytes);
-                    read(rows, rows::page);
+                    RangeMeta meta = replica.state().meta();
+                    EvidencePage rows = new EvidencePage(request, span, meta, pageBytes);
+                    if (request.getScan().getEnd().equals(request.getKey())) {
+                        RecoveryService.answer(
+                                rows.page()
+                                        .setMeta(meta.toBuilder().clearPending())
+                                        .setRange(replica.hint()),
+                                reply);
+                    } else {
+                        read(rows, rows::page);
+                    }
                 }
             }
         }

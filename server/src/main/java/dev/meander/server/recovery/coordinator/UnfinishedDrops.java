@@ -1,57 +1,109 @@
 package dev.meander.server.recovery.coordinator;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.meander.geo.Key;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Wire;
+import dev.meander.server.ground.ErasedDrops;
+import dev.meander.server.home.LayerCuts;
+import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Evidence;
+import dev.meander.wire.HomeMend;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * The drops that are under way, and that no home vouches for as the first, since that one was revived. Each may have ended
- * in the history that is lost, so it may take only what was surely written before its end.
+ * The drops that revived ranges have yet to finish. Some are under way, and no home vouches for them as the first, since
+ * that one was revived. Others have got further on other ranges than in the copies. Each may have ended in the history
+ * that is lost, so it may take only what was surely written before its end.
  */
 final class UnfinishedDrops {
-    private final Set<Drop> drops = new LinkedHashSet<>();
+    private final RangeMetas ranges = new RangeMetas();
+    private final Set<Drop> underWay = new LinkedHashSet<>();
 
-    /** What each home has said, by its first key. */
-    private final NavigableMap<Key, RecoveryReply> homes = new TreeMap<>();
+    /** By layer, those that some ground has erased or some home has cleared. */
+    private final Multimap<String, Drop> erased = LinkedHashMultimap.create();
 
-    /** Every home must be held. */
+    /** Of those, the ones of which every home that has had a cut keeps a trace. */
+    private final Set<Drop> tracked = new HashSet<>();
+
+    /** For each home's reply, by layer. */
+    private final IdentityHashMap<RecoveryReply, Map<String, Missed>> missed = new IdentityHashMap<>();
+
+    /**
+     * What the erased drops of one layer mean for one revived home.
+     *
+     * @param upTo they have deleted every version up to this
+     * @param unseen those that its copy had surely not cut for
+     */
+    private record Missed(long upTo, List<Drop> unseen) {}
+
+    /** Every home must be held. Also tells the revived ones of the restores that they have missed. */
     CompletableFuture<Void> ask(Session session) {
-        Set<Drop> vouched = new HashSet<>();
-        return session.walk(Span.HOMES, rest -> {
-                    RecoveryRequest.Scan.Builder noRows = RecoveryRequest.Scan.newBuilder()
-                            .setEnd(Wire.of(rest.start()))
-                            .setHomes(Wire.of(Span.HOMES));
-                    return session.askLeader(
-                                    rest.start(), RecoveryRequest.newBuilder().setScan(noRows))
-                            .thenApply(page -> {
-                                homes.put(rest.start(), page);
-                                page.getUnfinishedList()
-                                        .forEach(cut -> (cut.getFirst() ? vouched : drops).add(cut.getDrop()));
-                                return Wire.span(page.getRange().getRange()).end();
-                            });
-                })
-                .thenRun(() -> drops.removeAll(vouched));
+        return ranges.ask(session, Span.HOMES).thenCompose(_ -> {
+            Set<Drop> vouched = new HashSet<>();
+            for (RecoveryReply home : ranges.in(Span.HOMES)) {
+                home.getUnfinishedList().forEach(cut -> (cut.getFirst() ? vouched : underWay).add(cut.getDrop()));
+                home.getMeta().getCutsList().stream()
+                        .filter(cut -> cut.getCleared() != 0)
+                        .forEach(this::addErased);
+            }
+            underWay.removeAll(vouched);
+            return ranges.ask(session, Span.GROUND)
+                    .thenRun(() -> ranges.in(Span.GROUND)
+                            .forEach(ground -> ground.getMeta().getErasedList().forEach(this::addErased)))
+                    .thenCompose(_ -> shareRestores(session));
+        });
+    }
+
+    private void addErased(Cut cut) {
+        erased.put(cut.getDrop().getLayer(), cut.getDrop());
+        if (cut.getFirst()) {
+            tracked.add(cut.getDrop());
+        }
+    }
+
+    /** A restore ends with a drop. One that is open only in a copy may have ended since, so it is not passed on. */
+    private CompletableFuture<Void> shareRestores(Session session) {
+        long open = 0;
+        long ended = erased.get(LayerNames.RESTORE).stream()
+                .mapToLong(Drop::getStamp)
+                .max()
+                .orElse(0);
+        for (RecoveryReply home : ranges.in(Span.HOMES)) {
+            open = Math.max(
+                    open, RangeMetas.isRevived(home) ? 0 : home.getMeta().getRestoreOpen());
+            ended = Math.max(ended, home.getMeta().getRestoreEnded());
+        }
+        return open == 0 && ended == 0
+                ? completedFuture(null)
+                : session.toEachLeader(
+                        Span.HOMES,
+                        RecoveryRequest.newBuilder()
+                                .setMend(HomeMend.newBuilder()
+                                        .setRestoreOpen(open)
+                                        .setRestoreEnded(ended)));
     }
 
     /** For revived homes, before they serve again: a patch would lift its item above the cut. */
     List<DropStep> backdatedCuts() {
-        return drops.stream()
+        return underWay.stream()
                 .map(drop -> DropStep.newBuilder()
                         .setDrop(drop)
                         .setTracked(true)
@@ -61,34 +113,63 @@ final class UnfinishedDrops {
                 .toList();
     }
 
-    /**
-     * Of the page's items, those that a drop takes though they are newer than all that their homes know, and so than a
-     * backdated cut. No drop ends before all ground has erased it, so ground that has not holds nothing from after its end.
-     */
+    /** What the drops say of the page's items. */
     List<Evidence> deletions(RecoveryReply page, boolean revived) {
-        long erased = revived ? page.getErasedDropWhenLost() : page.getErasedDrop();
-        List<Drop> unerased =
-                drops.stream().filter(drop -> drop.getStamp() > erased).toList();
-        return page.getEvidenceList().stream()
-                .filter(item -> !unerased.isEmpty() && item.getKind() == Evidence.Kind.ITEM)
-                // What lies above the floor was not in the copy: an interrupted run has put it there.
-                .filter(item -> !revived || item.getVersion() <= page.getMark())
-                .filter(item -> unerased.stream().anyMatch(drop -> escapes(item, drop)))
-                .map(item -> Evidence.newBuilder()
-                        .setKind(Evidence.Kind.DELETED)
-                        .setName(item.getName())
-                        .setVersion(item.getVersion() + 1)
-                        .build())
-                .toList();
+        List<Evidence> deletions = new ArrayList<>();
+        if (underWay.isEmpty() && erased.isEmpty()) {
+            return deletions;
+        }
+        for (Evidence each : page.getEvidenceList()) {
+            ItemName name = ItemName.of(each.getName());
+            RecoveryReply home = ranges.at(name.homeKey());
+            Missed drops = missedBy(home, name.layer());
+            // What lies above the floor was not in the copy: an interrupted run has put it there.
+            boolean inCopy = each.getKind() == Evidence.Kind.ITEM && (!revived || each.getVersion() <= page.getMark());
+            if (inCopy && escapes(name, each.getCell(), home, drops.unseen, revived)) {
+                deletions.add(deletion(each, each.getVersion()));
+            } else if (drops.upTo != 0 && (each.getVersion() <= drops.upTo || each.getKind() == Evidence.Kind.HOME)) {
+                // An item that was put again must not be set back to before the drop.
+                deletions.add(deletion(each, drops.upTo));
+            }
+        }
+        return deletions;
     }
 
-    /** A home that has its cut has had its turn, and what is newer may stay. */
-    private boolean escapes(Evidence item, Drop drop) {
-        ItemName name = ItemName.of(item.getName());
-        RecoveryReply home = requireNonNull(homes.floorEntry(name.homeKey())).getValue();
-        return name.layer().equals(drop.getLayer())
-                && item.getVersion() > home.getMark()
-                && home.getUnfinishedList().stream()
-                        .noneMatch(cut -> cut.getDrop().equals(drop));
+    private Missed missedBy(RecoveryReply home, String layer) {
+        if (!RangeMetas.isRevived(home) || !erased.containsKey(layer)) {
+            return new Missed(0, List.of());
+        }
+        return missed.computeIfAbsent(home, _ -> new HashMap<>()).computeIfAbsent(layer, _ -> {
+            RangeMeta meta = home.getMeta();
+            // A home that has begun empty tells nothing.
+            List<Drop> unseen = erased.get(layer).stream()
+                    .filter(drop -> meta.getMarkWhenLost() != 0 && tracked.contains(drop))
+                    .filter(new LayerCuts(meta)::wasNewWhenLost)
+                    .toList();
+            long stamp =
+                    erased.get(layer).stream().mapToLong(Drop::getStamp).max().orElseThrow();
+            return new Missed(Math.max(stamp, unseen.isEmpty() ? 0 : meta.getMarkWhenLost()), unseen);
+        });
+    }
+
+    /**
+     * Whether a drop takes the item though a backdated cut may be too low for it. No drop
+     * ends before all ground has erased it, so ground that has not holds nothing from after its end. But a home that has
+     * its cut has had its turn, and what is newer may stay.
+     */
+    private boolean escapes(ItemName name, long cell, RecoveryReply home, List<Drop> unseen, boolean revived) {
+        RangeMeta ground = ranges.at(name.groundKey(cell)).getMeta();
+        return Stream.concat(underWay.stream(), unseen.stream())
+                .filter(drop -> drop.getLayer().equals(name.layer()) && ErasedDrops.lacks(ground, revived, drop))
+                .anyMatch(drop -> home.getMeta().getCutsList().stream()
+                        .noneMatch(cut -> cut.getDrop().equals(drop)));
+    }
+
+    private static Evidence deletion(Evidence of, long upTo) {
+        return Evidence.newBuilder()
+                .setKind(Evidence.Kind.DELETED)
+                .setName(of.getName())
+                .setVersion(upTo + 1)
+                .build();
     }
 }

@@ -1,0 +1,60 @@
+package dev.meander.server.ground;
+
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.RangeMeta;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Which drops a ground range has erased, for a recovery: see {@code RangeMeta.erased}. */
+public final class ErasedDrops {
+    /** Earlier layers share one stamp. */
+    private static final int MAX_LAYERS = 64;
+
+    private final List<Cut> latest = new ArrayList<>(0);
+    private long others;
+    private final long othersWhenLost;
+
+    ErasedDrops(RangeMeta meta) {
+        others = meta.getErasedDrop();
+        othersWhenLost = meta.getErasedDropWhenLost();
+        meta.getErasedList().forEach(this::add);
+    }
+
+    /** Whether the range, or else the copy that it has just been revived from, has erased neither this drop nor a later one of its layer. */
+    public static boolean lacks(RangeMeta meta, boolean revived, Drop drop) {
+        return drop.getStamp() > (revived ? meta.getErasedDropWhenLost() : meta.getErasedDrop())
+                && meta.getErasedList().stream().map(Cut::getDrop).noneMatch(each -> reaches(each, drop));
+    }
+
+    void add(DropStep step) {
+        if (step.getTracked()) {
+            add(Cut.newBuilder()
+                    .setDrop(step.getDrop())
+                    .setFirst(step.getFirst())
+                    .build());
+        }
+    }
+
+    RangeMeta.Builder describe(RangeMeta.Builder meta) {
+        return meta.addAllErased(latest).setErasedDrop(others).setErasedDropWhenLost(othersWhenLost);
+    }
+
+    private void add(Cut erased) {
+        if (latest.stream().anyMatch(each -> reaches(each.getDrop(), erased.getDrop()))) {
+            return;
+        }
+        latest.removeIf(each -> reaches(erased.getDrop(), each.getDrop()));
+        latest.add(erased);
+        latest.sort(Comparator.comparingLong(each -> each.getDrop().getStamp()));
+        if (latest.size() > MAX_LAYERS) {
+            others = Math.max(others, latest.removeFirst().getDrop().getStamp());
+        }
+    }
+
+    private static boolean reaches(Drop one, Drop other) {
+        return one.getLayer().equals(other.getLayer()) && one.getStamp() >= other.getStamp();
+    }
+}
