@@ -9,8 +9,8 @@ looks for the leader. The get had found a write that its home had logged and its
 
 **Fix.** An unsent write is overloaded only if its home has a leader and a majority in reach (`Lanes.hasLeader`). The get says which range has yet to take the write.
 
-**No bug: a get waits for a logged write of its item.** It fails if the range that the item is moving to has no majority, though the home and the old ground are alive. That range is then the item's ground: it may have stored the
-write and shown it to an earlier get, so the old state would be stale. Nor can the home give the new state, whose version changes if that range refuses it as below its floor. Once the item has arrived, the home answers by itself.
+**No bug: a get that needs a range which is down.** It fails if the range that the item is moving to has no majority, though the home and the old ground are alive. That range is then the item's ground: it may have stored the
+write and shown it to an earlier get, so the old state would be stale. Nor can the home give the new state, whose version changes if that range refuses it as below its floor. Once the item has arrived, the home answers by itself. A range that answers reads and refuses writes is [another matter](full-disks-fail-gets.md).
 
 **Left as it is.** A home needs up to 0.4 s to ask all of a range's replicas before it refuses a write. One that is sent with less time left, as behind another write of its item, ends `outcome_unknown`.
 

@@ -119,7 +119,7 @@ public final class Node {
         this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
-        this.locator = new LocateService(replicas, reads.queue(), homeReads, shared.wallClock());
+        this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.wallClock());
         this.drops = new DropService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);

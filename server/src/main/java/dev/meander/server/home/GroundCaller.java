@@ -132,6 +132,12 @@ final class GroundCaller {
                                 + " has no memory for more moves and deletes until it has forgotten earlier ones");
     }
 
+    /** See {@link GroundTarget#isRefusing}. */
+    boolean isRefusing(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target != null && target.isRefusing();
+    }
+
     private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {
         return route == null ? null : targets.get(route.range().getId());
     }

@@ -92,6 +92,11 @@ final class GroundTarget {
         return leader.isLost() || (!calls.isEmpty() && isSilent(leader.node()));
     }
 
+    /** Whether the range has said that it is unavailable, and no step is on its way there. */
+    boolean isRefusing() {
+        return cause != null && calls.isEmpty();
+    }
+
     /** Why no new write should wait for this range, or null. */
     @Nullable
     Failure admit(long nowNanos) {

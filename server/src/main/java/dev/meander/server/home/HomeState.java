@@ -142,6 +142,13 @@ public final class HomeState implements RangeState {
         return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
     }
 
+    /** The row's change, if it is not done and this leader has not seen it arrive. */
+    @Nullable
+    Change yetToArrive(ItemName name, HomeRow row) {
+        Pending found = pending.of(name, row);
+        return found == null || found.arrived ? null : found.change;
+    }
+
     boolean knowsCounts() {
         return counts == null ? rows.isWhole() : counts.isKnown();
     }

@@ -45,15 +45,20 @@ public final class LocateService {
     /** About a tenth of a second's work for an SSD. */
     private static final int MAX_READING = 4096;
 
+    /** Any drop of a layer covers it. */
+    private static final long LEAST_VERSION = 1;
+
     private final Replicas replicas;
     private final ReadQueue queue;
     private final HomeReads reads;
+    private final GroundCaller ground;
     private final WallClock clock;
 
     /** Requests that wait for the disk. */
     private int reading;
 
-    public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WallClock clock) {
+    public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WriteService writes, WallClock clock) {
+        this.ground = writes.ground;
         this.reads = reads;
         this.clock = clock;
         this.replicas = replicas;
@@ -136,7 +141,9 @@ public final class LocateService {
             Key end = home.span().end();
             LocateReply.Builder found = LocateReply.newBuilder();
             if (name != null) {
-                add(state, name, state.table().get(name), found);
+                HomeRow row = state.table().get(name);
+                add(state, name, row, found);
+                addFormer(state, name, row, found);
             } else if (request.getCountItems() || countsLayers()) {
                 if (!home.span().start().equals(key)) {
                     return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
@@ -170,6 +177,26 @@ public final class LocateService {
 
         boolean hasNothingToList(HomeState state) {
             return request.getSince() != 0 && state.highestVersion() <= request.getSince();
+        }
+    }
+
+    /**
+     * A range whose disks are full answers reads, and may keep a logged change out for any time. Other changes are
+     * waited for: replicas take them at different moments, so one get could see the new state and the next the old.
+     */
+    private void addFormer(HomeState state, ItemName name, HomeRow row, LocateReply.Builder reply) {
+        Change change = reply.getPlacesCount() == 0 ? null : state.yetToArrive(name, row);
+        if (change == null) {
+            return;
+        }
+        long origin = change.hasOrigin() ? change.getOrigin() : change.getCell();
+        if (ground.isRefusing(name.groundKey(change.getCell()))
+                || (change.hasPatch() && ground.isRefusing(name.groundKey(origin)))) {
+            if (change.getFresh()) {
+                reply.setFormer(Place.getDefaultInstance());
+            } else if (!state.isDropped(name, LEAST_VERSION)) {
+                reply.setFormer(Place.newBuilder().setName(name.toWire()).setCell(origin));
+            }
         }
     }
 

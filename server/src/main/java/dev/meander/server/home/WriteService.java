@@ -43,7 +43,7 @@ public final class WriteService {
 
     private final Services services;
     private final Replicas replicas;
-    private final GroundCaller ground;
+    final GroundCaller ground;
     private final HomeReads reads;
     private final WriteRoom room;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();

@@ -13,6 +13,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -24,6 +25,12 @@ public final class Get extends Operation {
     private final Consumer<Optional<Item>> onItem;
     private final boolean values;
     private boolean missedOnce;
+
+    /**
+     * The last place that was found to lack its version. If the home then still names it, that change was the latest
+     * all along, and so had not been acknowledged when it was missed.
+     */
+    private @Nullable Place lacking;
 
     public Get(Scope scope, ItemName name, boolean values, Consumer<Optional<Item>> onItem) {
         super(scope);
@@ -64,39 +71,49 @@ public final class Get extends Operation {
                             : reply.getArriving(0).toBuilder().clearValue().build());
         } else if (reply.getPlacesCount() == 0) {
             onItem.accept(Optional.empty());
+        } else if (!reply.hasFormer() || !reply.getPlaces(0).equals(lacking)) {
+            fetch(reply.getPlaces(0), false);
+        } else if (reply.getFormer().getName().isEmpty()) {
+            onItem.accept(Optional.empty());
         } else {
-            Fetch fetch = new Fetch(scope, new Trace()) {
-                private @Nullable WireItem found;
-
-                @Override
-                boolean settle(Want want, Fetched fetched) {
-                    found = itemOf(want, fetched, true);
-                    if (found == null && fetched.hasNote()) {
-                        missed(name);
-                    } else if (found == null) {
-                        missed(() -> notArrived(want.key));
-                    }
-                    return true;
-                }
-
-                @Override
-                boolean wantsValues() {
-                    return values;
-                }
-
-                @Override
-                void settledOne() {
-                    // However often a get starts again, it has one timeout.
-                }
-
-                @Override
-                void finished() {
-                    fetched(found);
-                }
-            };
-            fetch.want(name, reply.getPlaces(0));
-            fetch.resume();
+            lacking = null;
+            fetch(reply.getFormer(), true);
         }
+    }
+
+    private void fetch(Place place, boolean former) {
+        Fetch fetch = new Fetch(scope, new Trace()) {
+            private @Nullable WireItem found;
+
+            @Override
+            boolean settle(Want want, Fetched fetched) {
+                found = itemOf(want, fetched, !former);
+                if (found == null && fetched.hasNote()) {
+                    missed(name);
+                } else if (found == null && !former) {
+                    lacking = place;
+                    missed(() -> notArrived(want.key));
+                }
+                return true;
+            }
+
+            @Override
+            boolean wantsValues() {
+                return values;
+            }
+
+            @Override
+            void settledOne() {
+                // However often a get starts again, it has one timeout.
+            }
+
+            @Override
+            void finished() {
+                fetched(found);
+            }
+        };
+        fetch.want(name, place);
+        fetch.resume();
     }
 
     private MeanderException notArrived(Key key) {

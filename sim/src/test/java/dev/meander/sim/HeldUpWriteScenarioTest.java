@@ -1,0 +1,77 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.Stage.key;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Gets of items whose homes have logged a write that the ground cannot take. The history's checker judges each answer. */
+class HeldUpWriteScenarioTest {
+    private static final int ITEMS = 40;
+    private static final Point SPOT = new Point(48.85, 2.35);
+    private static final Details PATCH = new Details(new Details.Patch(true, true), Map.of(), 0, List.of());
+
+    private final Map<Name, Long> seen = new HashMap<>();
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("held.seeds", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void getsAreAnsweredWhileDisksAreFull(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.populate(ITEMS * 3 / 4);
+        stage.split(key(bike(0), stage.town.place()));
+        stage.rest();
+        List<Machine> full = stage.cluster.machines.subList(0, 2);
+
+        for (int round = 0; round < 3; round++) {
+            // Its home has yet to log this as done, so the next leader repeats a change that has been acknowledged.
+            stage.put(bike(100), stage.town.place());
+            for (int i = 0; i < ITEMS; i++) {
+                Details details = i % 3 == 0 ? PATCH : Details.NONE;
+                Point place = i % 4 == 0 ? SPOT : stage.town.place();
+                stage.client.write(List.of(new Edit(bike(round * 5 + i), place, 0, Condition.NONE, details)), _ -> {});
+                stage.world.runFor(MILLIS / 20);
+            }
+            full.forEach(machine -> machine.drive.nearlyFull++);
+            stage.world.runFor(seed % 2 == 0 ? 12 * SECONDS : 0);
+            get(stage, bike(100));
+            for (int i = 0; i < ITEMS; i++) {
+                get(stage, bike(round * 5 + i));
+            }
+            full.forEach(machine -> machine.drive.nearlyFull--);
+            for (int i = 0; i < 20 * ITEMS; i++) {
+                get(stage, bike(round * 5 + i % ITEMS));
+            }
+            stage.rest();
+        }
+        stage.finish();
+    }
+
+    private void get(Stage stage, Name name) {
+        SimClient.Result result = stage.client.readNow(Question.get(name));
+        assertThat(result.error()).isNull();
+        long version =
+                result.hits().isEmpty() ? 0 : result.hits().getFirst().item().version();
+        assertThat(version).as("the version of %s", name).isGreaterThanOrEqualTo(seen.getOrDefault(name, 0L));
+        seen.put(name, version);
+    }
+}
