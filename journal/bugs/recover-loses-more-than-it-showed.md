@@ -27,6 +27,7 @@ so it cannot refuse in the one case and go on in the other. What is left is to r
 |---|---|
 | Always, or whenever a disk is silent | `recover --accept-loss` alone is how 0.3.0 ends a lost majority, and most scripts that tested it do just that. They would stop in the middle of an outage. |
 | Unless some server has run since before the loss | That stops the same scripts after any restart, and still misses a survivor that was cut off during the look. |
+| Only if a server is silent and no empty one has taken its address | The narrowest rule that saves every copy which could still return. But a dead machine is the usual reason for a recovery, so those scripts stop there too. |
 
 A look's last line gives the command with `--plan`, which holds in every case.
 

@@ -29,4 +29,5 @@ which the founding checkpoint commits (`Rebuild`, `StagedRanges`). A drop names 
 
 **Test.** `RecoverCommandTest.aRangeThatFillsHalfOfTheHeapIsRebuilt`, on real processes.
 
-**What is left.** The rows that other copies lend for a bad block wait in the heap until the range is founded. They come from several lenders in no common order, so a stage cannot take them as they come.
+**What is left.** The rows that other copies lend for a bad block wait in the heap until the range is founded. They come from several lenders in no common order, so a stage cannot take them as they come. Left to try: lend one stretch of keys at a time, as the stage reaches it.
+`LargeLoanScenarioTest` is the expected failure.
