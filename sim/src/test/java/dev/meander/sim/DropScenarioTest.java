@@ -410,6 +410,26 @@ class DropScenarioTest {
         return new Operator(stage.cluster).recover();
     }
 
+    /** That home starts empty, and cannot tell these items from ones that were put after its cut. */
+    @Test
+    void itDoesSoThoughTheLastCopyOfThatHomeIsDamaged() {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        patchAll(stage);
+        passRetention(stage);
+        Stream.of(0, 1, 3, 4, 5).map(machines::get).forEach(machine -> machine.stop(true));
+        machines.get(5).drive.damage(Span.HOMES);
+        machines.get(5).start();
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
     private static void reviveBothHomesAfterUnseenPatches(Stage stage) {
         List<Machine> machines = stage.cluster.machines;
         stage.place(Key.FIRST, machines.subList(0, 3));

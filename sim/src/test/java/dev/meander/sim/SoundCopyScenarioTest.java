@@ -220,6 +220,37 @@ class SoundCopyScenarioTest {
         assertThat(findings.gone().count()).isZero();
     }
 
+    @Test
+    void itDoesSoIfItsHomeStillServes() {
+        stage.cluster.startServers(3);
+        stage.world.runFor(5 * SECONDS);
+        List<Machine> others = stage.cluster.machines.subList(3, 6);
+        Stream.of(0, 1).forEach(number -> stage.place(bike(number).stored().homeKey(), others));
+        stage.place(Key.FIRST, List.of(damaged, sound, lost));
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        write(put(0, "first"));
+        write(put(1, "deleted"));
+        stage.world.runFor(2 * SECONDS);
+        DiskImage old = sound.drive.image.copy();
+        write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
+        write(Write.delete("bikes", "b1"));
+        stage.world.runFor(90 * SECONDS);
+        Stream.of(damaged, sound, lost).forEach(machine -> machine.stop(true));
+        damaged.drive.damage(Span.of(Stage.key(bike(0), ROME)));
+        sound.restore(old);
+        damaged.start();
+        sound.start();
+        searchNoRemnants();
+
+        Findings findings = new Operator(stage.cluster).recover();
+
+        assertThat(findings.lost())
+                .noneMatch(range -> range.span().contains(bike(0).stored().homeKey()));
+        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
+    }
+
     /** Within the retention time the note of its move tells it from the deleted one. Later nothing does. */
     @ParameterizedTest
     @CsvSource({"22, false", "22, true", "90, false", "90, true"})
@@ -289,6 +320,30 @@ class SoundCopyScenarioTest {
 
         assertThat(at(PARIS)).isEmpty();
         assertThat(findings.gone().count()).isZero();
+    }
+
+    /** The note of its move leads into the block, which has taken the note of its delete. */
+    @Test
+    void aDeletedItemIsNotListedThoughOnlyTheSoundCopyKnowsOfItsDelete() {
+        Key border = new Key(Math.max(PARIS.cell(), ROME.cell()), 0);
+        stage.split(border);
+        write(put(0, "deleted"));
+        write(Write.patch("bikes", "b0").at(ROME.lat(), ROME.lon()));
+        write(Write.delete("bikes", "b0"));
+        stage.world.runFor(22 * SECONDS);
+        sound.stop(true);
+        write(Write.put("bikes", "b9", ROME.lat(), ROME.lon(), new byte[1]));
+        stopAll(false);
+        damaged.drive.damage(
+                ROME.cell() < border.cell() ? new Span(Key.FIRST, border) : new Span(border, Key.FIRST_HOME));
+        damaged.drive.damage(Span.HOMES);
+
+        Findings findings = recover();
+
+        assertThat(at(ROME)).extracting(hit -> hit.item().id()).containsExactly("b9");
+        KnownIssue.shows(
+                "items listed",
+                () -> assertThat(findings.gone().first()).as("items listed").isEmpty());
     }
 
     /** A run with a bad index no longer hides the rows that its drop had culled. Its home's cut is in the manifest. */

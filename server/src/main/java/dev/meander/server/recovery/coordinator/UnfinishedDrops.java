@@ -158,6 +158,10 @@ final class UnfinishedDrops {
      * its cut has had its turn, and what is newer may stay.
      */
     private boolean escapes(ItemName name, long cell, RecoveryReply home, List<Drop> unseen, boolean revived) {
+        // A home that has begun empty may have had its cut.
+        if (RangeMetas.isRevived(home) && home.getMeta().getMarkWhenLost() == 0) {
+            return false;
+        }
         RangeMeta ground = ranges.at(name.groundKey(cell)).getMeta();
         return Stream.concat(underWay.stream(), unseen.stream())
                 .filter(drop -> drop.getLayer().equals(name.layer()) && ErasedDrops.lacks(ground, revived, drop))
