@@ -32,7 +32,7 @@ Running the upper bound on the causal clock would have made items a day late aft
 
 ## Cost
 
-A write with `ttl_s` takes one more round trip between servers, without a sync. A woken server holds such writes for up to two reports, and refuses them while it cannot reach the control range.
+A write with `ttl_s` takes one more round trip between servers, without a sync. A woken server holds such writes for up to two reports, and refuses them while it cannot reach the control range, or a new leader of that still waits for silent servers.
 When the causal clock leaps, all servers do so.
 
 ## Test

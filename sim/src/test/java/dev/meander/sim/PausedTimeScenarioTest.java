@@ -5,6 +5,9 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
@@ -44,6 +47,37 @@ class PausedTimeScenarioTest {
         wake.run();
 
         assertNoneGoesEarly(stage, () -> returns.forEach(Runnable::run));
+    }
+
+    /** It still leads, and the put reaches it before any message of its peer. That may be refused for want of the time. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void norIfItHearsFromItsClientFirst(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        Machine sleeper = stage.cluster.machines.get(1);
+        Runnable back = stage.cluster.machines.getFirst().pause();
+        stage.world.runFor(10 * SECONDS);
+        stage.lead(bike(1).stored().homeKey(), sleeper);
+        stage.put(bike(1), stage.town.place());
+
+        Runnable wake = sleeper.computer.suspend();
+        Runnable heal = stage.cluster.network.cut(
+                List.of(stage.cluster.machines.getLast().computer), List.of(sleeper.computer));
+        stage.world.runFor(30 * SECONDS);
+        wake.run();
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.write(List.of(put(stage, 1)), outcomes::addAll);
+        stage.world.runFor(300 * MILLIS);
+        heal.run();
+        stage.world.runFor(5 * SECONDS);
+        back.run();
+
+        stage.world.runFor((TTL_SECONDS - 8) * SECONDS);
+        assertThat(ids(stage)).containsExactly(bike(1).id());
+        stage.world.runFor(15 * SECONDS);
+        MeanderException error = outcomes.getFirst().error();
+        assertThat(ids(stage)).hasSize(error == null ? 0 : 1);
+        assertThat(error == null || error.code() == ErrorCode.UNAVAILABLE).isTrue();
     }
 
     @ParameterizedTest
