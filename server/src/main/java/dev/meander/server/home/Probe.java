@@ -14,6 +14,10 @@ final class Probe {
     /** Takes null for yes. */
     final Consumer<@Nullable Failure> verdict;
 
+    /** The term and the descriptor of the range that the failures are about. */
+    private long term;
+
+    private long generation;
     private int failures;
     /** Some replica has seen no want of a majority. */
     private boolean disputed;
@@ -33,6 +37,15 @@ final class Probe {
      */
     @Nullable
     Failure failed(RangeHint hint, long asked, Failure failure, boolean overdue) {
+        // What was said under an outdated map, as by a server that has just returned, says nothing of the range today.
+        if (!overdue && (hint.getTerm() != term || hint.getRange().getGeneration() != generation)) {
+            term = hint.getTerm();
+            generation = hint.getRange().getGeneration();
+            failures = 0;
+            disputed = false;
+            leaderRefused = false;
+            refusal = null;
+        }
         if (failure.getCode() == Failure.Code.UNAVAILABLE || failure.getCode() == Failure.Code.OVERLOADED) {
             refusal = failure.toBuilder().clearHints().build();
             leaderRefused |= asked == hint.getLeader();

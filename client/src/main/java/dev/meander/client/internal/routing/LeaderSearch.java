@@ -14,6 +14,7 @@ public final class LeaderSearch {
     private long term;
     private boolean leaderDown;
     private boolean leaderRefused;
+    private boolean disputed;
 
     /** The home that a server last called unavailable, or 0 if its refusal named none. */
     private long unavailableRange;
@@ -79,6 +80,16 @@ public final class LeaderSearch {
         unavailableRange = failure.getHintsCount() == 0
                 ? 0
                 : failure.getHints(0).getRange().getId();
+    }
+
+    /** A server has turned the write away, and seen no want of a majority. */
+    public void dispute() {
+        disputed = true;
+    }
+
+    /** Whether only replicas that do not lead have called the home unavailable, and another has not. */
+    public boolean isDisputed() {
+        return disputed && !leaderRefused;
     }
 
     /** Whether that refusal was about a range which no longer has the write's key. */

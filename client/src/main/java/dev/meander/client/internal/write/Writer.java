@@ -186,6 +186,9 @@ public final class Writer implements Lanes.Owner {
             } else if (tour.missedLeader() && !pending.toured) {
                 pending.toured = true;
                 resend(pending);
+            } else if (tour.isDisputed() && !cluster.isHopeless(route)) {
+                // That server may have been cut off, while the others are only changing their leader.
+                resend(pending);
             } else {
                 refuse(pending, Wire.failure(Failure.Code.UNAVAILABLE, pending.refusal));
             }
@@ -256,7 +259,12 @@ public final class Writer implements Lanes.Owner {
                                         ? Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
                                         : Errors.of(failure)));
             }
-            case MISROUTED -> misrouted(pending, peer, failure);
+            case MISROUTED -> {
+                if (pending.tour != null) {
+                    pending.tour.dispute();
+                }
+                misrouted(pending, peer, failure);
+            }
             case UNAVAILABLE -> {
                 if (pending.tour == null) {
                     pending.tour = new LeaderSearch(cluster.peers);

@@ -1,0 +1,63 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MICROS;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Outcome;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.Computer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers that have been cut off still think that their ranges have no majority, as the planner hands them leads again. */
+class ZoneReturnScenarioTest {
+    private static final int ITEMS = 300;
+
+    private final List<Outcome> outcomes = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {17, 32})
+    void noWriteIsRefusedAsAZoneReturns(int seed) {
+        Stage stage = new Stage(seed, 6, Map.of("range.max-items", "40"));
+        stage.populate(ITEMS);
+        stage.rest();
+        if (seed % 2 == 0) {
+            stage.cluster.machines.forEach(machine -> {
+                machine.computer.processor.setPrices(300 * MICROS, 8);
+                machine.drive.syncNanos = 10 * MILLIS;
+            });
+        }
+        String zone = stage.cluster.machines.get(seed % 3).zone();
+        List<Computer> inside = stage.cluster.machines.stream()
+                .filter(machine -> machine.zone().equals(zone))
+                .map(machine -> machine.computer)
+                .toList();
+        List<Computer> outside = stage.cluster.computers().stream()
+                .filter(computer -> !inside.contains(computer))
+                .toList();
+
+        write(stage, 50, 20 * MILLIS);
+        Runnable heal = stage.cluster.network.separate(inside, outside);
+        write(stage, 750, 20 * MILLIS);
+        heal.run();
+        write(stage, 1000, 5 * MILLIS);
+        stage.world.runFor(11 * SECONDS);
+
+        assertThat(outcomes).hasSize(1800);
+        assertThat(outcomes.stream().filter(outcome -> !outcome.saved())).isEmpty();
+    }
+
+    private void write(Stage stage, int writes, long gapNanos) {
+        for (int i = 0; i < writes; i++) {
+            Edit edit = Edit.put(bike(stage.world.random().nextInt(ITEMS)), stage.town.place());
+            stage.client.write(List.of(edit), outcomes::addAll);
+            stage.world.runFor(gapNanos);
+        }
+    }
+}
