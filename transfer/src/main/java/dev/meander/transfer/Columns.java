@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,8 +22,12 @@ final class Columns {
     /** A unit in brackets, and all but letters and digits. */
     private static final Pattern DECORATION = Pattern.compile("\\(.*\\)|\\[.*]|[^\\p{L}\\p{N}]");
 
-    private static final Pattern BACKWARDS =
-            Pattern.compile("(?i)[(\\[]\\s*+(?:°|deg(?:rees)?+\\.?)?+[\\s_]*+(?:w|west|s|south)\\s*+[)\\]]");
+    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+");
+    private static final Pattern BACKWARDS = Pattern.compile("(?i)(?<![a-z']|u\\.)(?:w|west|s|south)(?![a-z])");
+
+    /** Beside these, a word for west or south explains the sign, or stands for seconds. */
+    private static final Pattern SIGNED = Pattern.compile(
+            "(?i)(?<![a-z])(?:e|east|n|north|m|min|neg[a-z]*+|minus|-\\s?+(?:w|west|s|south))(?![a-z])|<\\s?+0");
 
     private static final Pattern RADIANS = Pattern.compile("(?i)[(\\[]\\s*+rad(?:ians?+)?+\\.?\\s*+[)\\]]");
 
@@ -78,8 +83,7 @@ final class Columns {
 
     /** Under a heading such as {@code (W)}, 74 means -74, or the heading is wrong and -74 is there already. */
     private static void refuseOtherUnits(Field field, String name) {
-        if ((field == Field.LAT || field == Field.LON)
-                && BACKWARDS.matcher(name).find()) {
+        if ((field == Field.LAT || field == Field.LON) && countsBackwards(name)) {
             throw new BadFileException("the column " + quote(name) + " counts towards the west or south; make those"
                     + " degrees negative, and take that out of its name");
         }
@@ -132,6 +136,14 @@ final class Columns {
                         ? 2 * count(names, chosen, Field.POSITION)
                         : count(names, chosen, Field.LAT, Field.LON))
                 + count(names, chosen, Field.ID);
+    }
+
+    private static boolean countsBackwards(String name) {
+        return BRACKETS.matcher(name)
+                .results()
+                .map(MatchResult::group)
+                .anyMatch(unit ->
+                        BACKWARDS.matcher(unit).find() && !SIGNED.matcher(unit).find());
     }
 
     private static boolean hasOneCellPosition(List<String> names, Map<Field, String> chosen) {

@@ -91,7 +91,15 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"lat,Longitude (W)", "Latitude [°S],lon", "lat,lon (degrees west)"})
+    @ValueSource(
+            strings = {
+                "lat,Longitude (W)",
+                "Latitude [°S],lon",
+                "lat,lon (degrees west)",
+                "lat,lon (dec. deg. W)",
+                "lat,lon (ºW)",
+                "lat (S WGS84),lon"
+            })
     void aHeaderThatCountsWestOrSouthIsRefused(String names) {
         assertThatThrownBy(() -> read("a.csv", "id," + names + "\na,40.7,74\n"))
                 .isInstanceOf(BadFileException.class)
@@ -99,6 +107,13 @@ class ExactImportTest {
         assertThat(read("a.csv", "id,Latitude (N/S),Longitude (WGS 84)\na,40.7,-74\n")
                         .items())
                 .containsExactly("default/a 40.7 -74.0 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"lat (south is negative),lon (-W)", "lat (D M S),lon (+E -W)", "lat (U.S.),lon (east or west)"})
+    void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
+        assertThat(read("a.csv", "id," + names + "\na,40.7,-74\n").items()).containsExactly("default/a 40.7 -74.0 ");
     }
 
     @Test

@@ -1,0 +1,25 @@
+# Most spellings of a westward heading were imported as east
+
+## Found by
+
+A model testing the connectors.
+
+## How it showed
+
+Under `Longitude (decimal degrees W)`, New York's 74.0 was saved as 74° east, with exit 0. Only a few spellings [stopped the import](import-drops-cells.md).
+
+## Cause
+
+The pattern had to match all that is in the brackets, while the column was recognised whatever they held.
+
+## Fix
+
+West or south counts as a word anywhere in the brackets, unless they also name the other side, a sign, or minutes: `(W negative)` and `(D M S)` are read as before.
+
+## Cost
+
+An unforeseen heading with such a word is refused, with advice.
+
+## Test
+
+`ExactImportTest.aHeaderThatCountsWestOrSouthIsRefused`, and `aHeaderThatOnlyMentionsWestOrSouthIsNot` for the other side.
