@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A Redis connection's DEL ends in doubt, and its drop goes on later. */
+/** Redis commands that fail. The steps of drops are lost, so a DEL ends in doubt, and may go on later. */
 class RedisOrderScenarioTest {
     private static final String ADD = "GEOADD bikes 2.35 48.85 new";
 
@@ -71,6 +71,16 @@ class RedisOrderScenarioTest {
         assertThat(send(connect(), "DEL bikes").getFirst()).startsWith(":");
 
         assertThat(send(caller, ADD)).containsExactly(":1");
+    }
+
+    @Test
+    void aCommandOfWhichEveryPartIsRefusedIsNotInDoubt() {
+        stage.cluster.machines.subList(1, 6).forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * SECONDS);
+
+        for (String command : List.of("GEOADD bikes 1 1 a 2 2 b", "ZREM bikes a b", "DEL bikes")) {
+            assertThat(send(caller, command).getFirst()).startsWith("-ERR unavailable");
+        }
     }
 
     private EmbeddedChannel connect() {

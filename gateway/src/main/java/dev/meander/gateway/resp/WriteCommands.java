@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -59,6 +60,7 @@ final class WriteCommands {
         connection.drops.requireSettled(layer);
         return count(
                 connection,
+                RespConnection.MAX_WEIGHT,
                 additions,
                 addition -> connection.turns.take(
                         layer, addition.id, connection.worker.loop(), () -> add(connection, addition)));
@@ -68,6 +70,7 @@ final class WriteCommands {
         String layer = arguments.key();
         return count(
                 connection,
+                RespConnection.MAX_WEIGHT,
                 arguments.rest(rest -> Write.delete(layer, rest.member())),
                 write -> connection
                         .turns
@@ -83,15 +86,14 @@ final class WriteCommands {
         // Checks every name before any is dropped.
         List<String> layers = arguments.rest(Arguments::key);
         layers.forEach(ReadCommands::everywhere);
-        return inDoubtOnFailure(Waves.inWavesOf(
-                        1,
-                        connection,
-                        layers,
-                        layer -> connection
-                                .drops
-                                .watch(layer, () -> connection.client().dropLayer(layer))
-                                .thenApply(count -> count > 0)))
-                .thenApply(Reply::countOfTrue);
+        return count(
+                connection,
+                1,
+                layers,
+                layer -> connection
+                        .drops
+                        .watch(layer, () -> connection.client().dropLayer(layer))
+                        .thenApply(count -> count > 0));
     }
 
     /** Whether the member counts in the reply. Only CH needs to read it first. */
@@ -111,19 +113,30 @@ final class WriteCommands {
                 });
     }
 
+    /** A failure keeps its code only if no part may have been done, which any code but one would promise. */
     private static <T> CompletableFuture<Reply> count(
-            RespConnection connection, List<T> members, Function<T, CompletableFuture<Boolean>> write) {
-        CompletableFuture<List<Boolean>> results = Waves.map(connection, members, write);
-        return (members.size() > 1 ? inDoubtOnFailure(results) : results).thenApply(Reply::countOfTrue);
-    }
-
-    /** Any other code would promise that nothing was written. */
-    private static <T> CompletableFuture<T> inDoubtOnFailure(CompletableFuture<T> writes) {
-        return writes.exceptionally(thrown -> {
-            throw new MeanderException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "the command may be partly done, and is safe to repeat: "
-                            + Errors.of(thrown).getMessage());
-        });
+            RespConnection connection, int atOnce, List<T> parts, Function<T, CompletableFuture<Boolean>> write) {
+        if (parts.size() == 1) {
+            return Waves.map(connection, parts, write).thenApply(Reply::countOfTrue);
+        }
+        AtomicInteger unrefused = new AtomicInteger();
+        Function<T, CompletableFuture<Boolean>> counted = part -> {
+            unrefused.incrementAndGet();
+            return write.apply(part).whenComplete((_, thrown) -> {
+                if (thrown != null && Errors.of(thrown).code() != ErrorCode.OUTCOME_UNKNOWN) {
+                    unrefused.decrementAndGet();
+                }
+            });
+        };
+        return Waves.inWavesOf(atOnce, connection, parts, counted)
+                .thenApply(Reply::countOfTrue)
+                .exceptionally(thrown -> {
+                    MeanderException error = Errors.of(thrown);
+                    throw unrefused.get() == 0
+                            ? error
+                            : new MeanderException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "the command may be partly done, and is safe to repeat: " + error.getMessage());
+                });
     }
 }
