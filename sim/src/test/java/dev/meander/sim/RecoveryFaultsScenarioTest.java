@@ -143,6 +143,36 @@ class RecoveryFaultsScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    @Test
+    void anEmptyServerIsNotLetInUnderARunningServersName() {
+        replaceDisks(n1, n2);
+        Machine namesake = cluster.copy(n3, "n4", List.of(n3.computer.address()));
+        namesake.wipe();
+        namesake.start();
+        operator.seeds = Stream.of(n1, n2, n3, namesake)
+                .map(machine -> machine.computer.address())
+                .toList();
+
+        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("two servers run under the name n3");
+
+        namesake.stop(true);
+        operator.recover();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void aCopyThatDecaysDuringTheFenceIsNotUsedByAnEarlierPlan() {
+        replaceDisks(n1, n2);
+        Operator.Run run = operator.carryOut(operator.look());
+        cluster.network.tap((_, _, message) -> {
+            if (message.getRecovery().hasFence()) {
+                n3.drive.damage(Span.GROUND);
+            }
+        });
+
+        assertThatThrownBy(run::await).hasMessageContaining("no longer what plan");
+    }
+
     private List<Machine> addTwoFullServers() {
         cluster.equip(machine -> machine.drive.nearlyFull++);
         cluster.startServers(2);

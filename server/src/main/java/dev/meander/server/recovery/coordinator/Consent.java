@@ -36,6 +36,7 @@ final class Consent {
     private @Nullable Set<Long> disks;
 
     private SpanSet withoutCopy = new SpanSet();
+    private SpanSet damaged = new SpanSet();
 
     Consent(Session session, Census.Taker surveys, @Nullable String code, List<Look> looks) {
         this.session = session;
@@ -76,8 +77,9 @@ final class Consent {
         if (code != null && disks == null && code.equals(codeOf(census, plan))) {
             disks = silent;
             withoutCopy = plan.groundWithoutCopy();
+            damaged = plan.damagedGround();
         }
-        if (code != null && (disks == null || !disks.containsAll(silent))) {
+        if (code != null && (disks == null || !disks.containsAll(silent) || !isDamagedOnlyIn(damaged, plan))) {
             throw refusal("what would be lost is no longer what plan " + code + " showed", silent);
         }
         if (!plan.groundWithoutCopy().spans().stream().allMatch(withoutCopy::covers)) {
@@ -92,11 +94,14 @@ final class Consent {
             if (!atHand.containsAll(look.getSourcesList())) {
                 throw refusal("a copy that the last look showed is no longer within reach", silent);
             }
-            SpanSet damaged = new SpanSet(Lists.transform(look.getDamagedList(), Wire::span));
-            if (!plan.damagedGround().spans().stream().allMatch(damaged::covers)) {
+            if (!isDamagedOnlyIn(new SpanSet(Lists.transform(look.getDamagedList(), Wire::span)), plan)) {
                 throw refusal("a copy has more bad blocks than the last look showed", silent);
             }
         }
+    }
+
+    private static boolean isDamagedOnlyIn(SpanSet shown, Plan plan) {
+        return plan.damagedGround().spans().stream().allMatch(shown::covers);
     }
 
     private static Set<Long> sources(Plan plan) {

@@ -17,12 +17,14 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.range.Remnants;
 import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
+import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -262,7 +264,27 @@ record Plan(
                 givenUp.add(server.getId());
             }
         }
+        refuseNamesakes(census, known, givenUp);
         return givenUp;
+    }
+
+    /** A recovery lets in every server that answers, without the roster's say. */
+    private static void refuseNamesakes(Census census, ClusterMap known, Set<Long> givenUp) {
+        Map<String, Server> byName = new HashMap<>();
+        census.answers().forEach((node, answer) -> {
+            Server self = answer.getSelf();
+            Server listed = known.server(node);
+            if (givenUp.contains(node) || (listed != null && listed.getState() == Server.State.REPLACED)) {
+                return;
+            }
+            Server other = byName.put(self.getName(), self);
+            if (other != null && (listed == null || known.server(other.getId()) == null)) {
+                throw new RecoveryException(
+                        Failure.Code.INVALID,
+                        "two servers run under the name " + self.getName() + ", at " + other.getAddress() + " and "
+                                + self.getAddress() + ". Start the new one under another --name");
+            }
+        });
     }
 
     /**
