@@ -16,6 +16,7 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.MajorityCheck;
 import dev.meander.sim.cluster.Vouches;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.DiskImage;
@@ -121,6 +122,28 @@ class FaultScenarioTest {
             machine.drive.full--;
         });
         stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aFollowerBelowItsReserveCatchesUpByACopy(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("raft.log-keep-bytes", "0"));
+        Machine full = stage.cluster.machines.getLast();
+        full.drive.nearlyFull++;
+        stage.world.runFor(5 * SECONDS);
+        full.stop(true);
+        stage.world.runFor(5 * SECONDS);
+        stage.populate(40);
+        stage.world.runFor(10 * SECONDS);
+        full.start();
+        stage.world.runFor(30 * SECONDS);
+
+        stage.cluster.machines.getFirst().stop(true);
+        stage.world.runFor(5 * SECONDS);
+
+        SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
+        assertThat(found.error()).isNull();
+        assertThat(found.hits()).hasSize(40);
     }
 
     @ParameterizedTest

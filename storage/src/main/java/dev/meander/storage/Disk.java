@@ -122,6 +122,9 @@ public interface Disk extends BlockGuide {
     /** False while free space is below the reserve, or work is waiting for space. */
     boolean hasRoom();
 
+    /** As {@link #hasRoom}, for a replica that is here already and has fallen behind. It may use half of the reserve. */
+    boolean hasRoomToCatchUp();
+
     /** Whether work is waiting for space. Reads may be waiting behind it. */
     boolean waitsForRoom();
 

@@ -259,6 +259,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public boolean hasRoomToCatchUp() {
+        return space.hasHalfTheReserve() && !awaitsRoom();
+    }
+
+    @Override
     public boolean waitsForRoom() {
         return space.isAwaited();
     }

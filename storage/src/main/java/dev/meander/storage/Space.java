@@ -48,6 +48,7 @@ final class Space {
     private final Reporter reporter;
     private final AtomicInteger waiting = new AtomicInteger();
     private volatile boolean aboveReserve = true;
+    private volatile boolean aboveHalf = true;
 
     Space(Path ballast, Reporter reporter) throws IOException {
         this.ballast = ballast;
@@ -58,6 +59,10 @@ final class Space {
 
     boolean hasRoom() {
         return aboveReserve && !isAwaited();
+    }
+
+    boolean hasHalfTheReserve() {
+        return aboveHalf && !isAwaited();
     }
 
     boolean isAwaited() {
@@ -77,6 +82,7 @@ final class Space {
     /** Looks at the free space, and moves the ballast by a step towards a share of the data. */
     void check(long storedBytes) throws IOException {
         long free = volume.getUsableSpace();
+        aboveHalf = free >= reserveBytes / 2;
         boolean above = free >= reserveBytes;
         if (above != aboveReserve) {
             LOG.warn("{} has {} MiB free; writes need {} MiB", volume, free >> 20, reserveBytes >> 20);

@@ -129,6 +129,10 @@ public final class Persistence implements ReplicaHost.Store {
         return disk.hasRoom();
     }
 
+    boolean hasRoomToCatchUp() {
+        return disk.hasRoomToCatchUp();
+    }
+
     @Override
     public void checkpointSoon(Runnable durable) {
         if (onDurable.isEmpty()) {

@@ -167,7 +167,9 @@ final class SnapshotReceiver {
                 || table.isSuperseded(range, record.getReplica())) {
             return "that replica is no more";
         }
-        if (!confirmed.getAsBoolean() || !persistence.hasRoom()) {
+        boolean votes = Wire.isMember(range, record.getReplica())
+                && !range.getMembers().getLearnersList().contains(record.getReplica());
+        if (!confirmed.getAsBoolean() || !(votes ? persistence.hasRoomToCatchUp() : persistence.hasRoom())) {
             return "this disk is not ready";
         }
         if (existing != null

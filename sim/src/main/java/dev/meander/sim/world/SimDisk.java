@@ -322,6 +322,11 @@ public final class SimDisk implements Disk {
     }
 
     @Override
+    public boolean hasRoomToCatchUp() {
+        return drive.full == 0;
+    }
+
+    @Override
     public boolean waitsForRoom() {
         return drive.full > 0;
     }
