@@ -19,9 +19,11 @@ A step that was passed on needs only to come from a listed server, which has che
 
 The test showed a twin that 0.3.0 has too. Writes get round when a home reaches none of the ground's servers, and drops did not. A step for a silent voter now goes through a server outside the range.
 
+Our first form of that sent the step through one server, chosen at random. The test passed by luck, and failed when another change moved its timing: each wrong choice cost three timeouts. Now up to eight are pinged at once, and the first that gets an answer carries the step.
+
 ## Cost
 
-A step for a server that is silent may wait for two timeouts before the next voter is tried.
+A step for a server that is silent may wait for two timeouts, and costs up to eight pings, before the next voter is tried.
 
 ## Test
 

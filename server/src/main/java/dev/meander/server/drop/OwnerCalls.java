@@ -1,21 +1,28 @@
 package dev.meander.server.drop;
 
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.transport.Detour;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Sends a request to a server of the range that owns a key. {@code here} serves those for this server. */
 record OwnerCalls(Services services, BiConsumer<Message, Consumer<Message.Builder>> here) {
+    private static final int RELAYS_ASKED = 8;
+
     /**
      * Even attempts go to the leader that the map names, and odd ones to each voter in turn. A step for a silent voter then
      * goes through a server outside the range. The reply comes later.
@@ -36,28 +43,49 @@ record OwnerCalls(Services services, BiConsumer<Message, Consumer<Message.Builde
                 later.accept(reply.toBuilder());
             };
             services.calls().call(address, request.clone(), timeoutNanos, reply -> {
-                boolean goesRound = reply.getCall() == 0 && attempt % 2 == 1 && request.hasDropStep();
-                String relay = goesRound ? anyOutside(route) : null;
-                if (relay == null) {
-                    replied.accept(reply);
+                if (Detour.isLost(reply) && attempt % 2 == 1 && request.hasDropStep()) {
+                    findRelay(
+                            route,
+                            node,
+                            relay -> Relayed.call(services.calls(), relay, node, request, timeoutNanos, replied),
+                            () -> replied.accept(reply));
                 } else {
-                    Relayed.call(services.calls(), relay, node, request, timeoutNanos, replied);
+                    replied.accept(reply);
                 }
             });
         }
     }
 
-    /** The address of a random other server that is no voter of the range. */
-    private @Nullable String anyOutside(ClusterMap.Route route) {
-        List<Long> voters = route.range().getMembers().getVotersList().stream()
-                .map(Ids::nodeOf)
-                .toList();
+    /** Gives the address of the first server outside the range through which the node answers. */
+    private void findRelay(ClusterMap.Route route, long node, Consumer<String> found, Runnable none) {
+        List<Long> voters = Lists.transform(route.range().getMembers().getVotersList(), Ids::nodeOf);
         List<Server> others = services.map().servers().stream()
+                .filter(server -> server.getState() == Server.State.ACTIVE)
                 .filter(server -> server.getId() != services.node() && !voters.contains(server.getId()))
-                .toList();
-        return others.isEmpty()
-                ? null
-                : others.get(services.loop().random().nextInt(others.size())).getAddress();
+                .collect(toCollection(ArrayList::new));
+        Collections.shuffle(others, services.loop().random());
+        List<Server> asked = others.subList(0, Math.min(RELAYS_ASKED, others.size()));
+        int[] awaited = {asked.size()};
+        for (Server relay : asked) {
+            Message.Builder ping = Message.newBuilder().setStep(Detour.ping());
+            Relayed.call(
+                    services.calls(),
+                    relay.getAddress(),
+                    node,
+                    ping,
+                    services.map().failover().callNanos(),
+                    reply -> {
+                        if (awaited[0] > 0 && !Detour.isLost(reply)) {
+                            awaited[0] = 0;
+                            found.accept(relay.getAddress());
+                        } else if (--awaited[0] == 0) {
+                            none.run();
+                        }
+                    });
+        }
+        if (asked.isEmpty()) {
+            none.run();
+        }
     }
 
     private static long serverFor(ClusterMap.Route route, int attempt) {
