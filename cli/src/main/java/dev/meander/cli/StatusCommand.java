@@ -39,23 +39,23 @@ final class StatusCommand extends ClientCommand {
 
     /**
      * The first healthy status within the time, or else the one at its end. It must rest on reports made since the wait
-     * began, because a server that has just stopped shows as up for some seconds.
+     * began, because a server that has just stopped shows as up for some seconds. A shorter wait lasts until that is known.
      */
     static ClusterStatus firstHealthy(Supplier<ClusterStatus> ask, int seconds) throws InterruptedException {
-        for (long start = System.nanoTime(); System.nanoTime() - start < seconds * 1e9; Thread.sleep(200)) {
+        for (long start = System.nanoTime(); ; Thread.sleep(200)) {
+            long waitedMillis = (System.nanoTime() - start) / 1_000_000;
+            boolean over = waitedMillis >= seconds * 1000L;
             try {
-                long waitedMillis = (System.nanoTime() - start) / 1_000_000;
                 ClusterStatus status = ask.get();
-                if (isHealthy(status) && status.getHeardWithinMs() <= waitedMillis) {
+                if (seconds == 0 || (isHealthy(status) ? status.getHeardWithinMs() <= waitedMillis : over)) {
                     return status;
                 }
             } catch (MeanderException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE) {
+                if (over || e.code() != ErrorCode.UNAVAILABLE) {
                     throw e;
                 }
             }
         }
-        return ask.get();
     }
 
     private static boolean isHealthy(ClusterStatus status) {
