@@ -9,9 +9,12 @@ import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
 import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.ClusterStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +55,28 @@ class PartingScenarioTest {
 
         MeanderException error = errorOnceBack(stage, stage.cluster.machines.getFirst());
         KnownIssue.shows("meander vouch", () -> assertThat(error).isNull());
+    }
+
+    /** The control range waits too, so each server tells only what it knows itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aStatusFromEitherServerLeadsToTheWait(int asked) {
+        Stage stage = stage(3);
+        List<Machine> machines = stage.cluster.machines;
+        machines.subList(0, 2).forEach(machine -> machine.stop(true));
+        assertThat(errorOnceBack(stage, machines.getFirst())).isNotNull();
+        SimClient operator = stage.cluster.addClient(options -> options);
+        stage.cluster.network.separate(List.of(operator.computer), List.of(machines.get(2 - asked).computer));
+
+        CompletableFuture<ClusterStatus> status = operator.client.status();
+        stage.cluster.await("a status", 11, status::isDone);
+
+        assertThat(status.join().getProblemsList())
+                .anyMatch(problem -> problem.getRemedy().contains("vouch"));
+        assertThat(status.join().getNodesList())
+                .filteredOn(node -> node.getName().equals("n1"))
+                .extracting(ClusterStatus.Node::getState)
+                .containsExactly(asked == 0 ? "waiting" : "unknown");
     }
 
     private static Stage stage(int servers) {

@@ -103,7 +103,8 @@ final class Problems {
                 holders.isEmpty()
                         ? "Start the servers that are stopped, and check the network between them."
                         : "Make sure that most of " + String.join(", ", holders)
-                                + " run and reach each other. If their disks are lost, run `meander recover`.");
+                                + " run and reach each other. If they do, ask each for its status, as one may wait for `meander vouch`."
+                                + " If their disks are lost, run `meander recover`.");
     }
 
     /** Returns whether the range is known not to serve. */

@@ -114,7 +114,10 @@ final class StatusReport {
                 .toList();
         StatusReport report = new StatusReport(host.config().settings().placement(), servers);
         ranges.forEach(range -> report.add(range, false));
-        report.nodes.computeIfPresent(host.self().getId(), (id, node) -> node.setState("up"));
+        report.nodes.computeIfPresent(
+                host.self().getId(),
+                (id, node) -> node.setState(
+                        stateOf(new ServerState(host.self(), true, true, 0), host.diskState(), 1, false)));
         report.describe(host.self().getId(), host.setup(), !host.hasCaughtUp());
         report.status.setClusterVersion(host.version().current());
         List<ClusterStatus.Problem> own = new Problems(
