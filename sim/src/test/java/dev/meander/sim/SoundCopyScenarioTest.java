@@ -261,7 +261,7 @@ class SoundCopyScenarioTest {
                 .toList();
         moveIntoTheBlock(secondsAgo);
         if (lags) {
-            homes.forEach(damaged.drive.image.records()::remove);
+            damaged.drive.image.records().keySet().removeAll(homes);
         } else {
             damaged.drive.damage(Span.HOMES);
         }
