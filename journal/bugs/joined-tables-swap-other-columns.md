@@ -17,6 +17,8 @@ The first fix compared only the columns of the id, position and other fields tha
 
 A row is also a header if it repeats the names of the position's columns. It must give each column the same name, but for case, outer spaces and the usual synonyms. Otherwise the import stops there.
 Our first mend compared only the columns that hold no field, and so missed that of `--value-column`.
+A model trying to break the second found five more headers that passed, such as `lon_lat` after `lat_lon`, and `(W)` after `(E)`. Names that differ in order or unit are no longer synonyms, and a header needs no id to be known.
+It also found a regression: files joined from a spreadsheet, each with a byte-order mark, stopped at their second header.
 
 ## Cost
 
@@ -24,4 +26,4 @@ A file whose second header only rewords a column is now refused, with that line.
 
 ## Test
 
-`ExactImportTest.soDoesOneThatOnlyChangesOtherColumns` and `soDoesOneWhoseColumnsAreNamedByOptions`.
+`ExactImportTest.soDoesOneThatOnlyChangesOtherColumns`, `soDoesOneThatChangesTheOrderOrUnitOfThePosition` and `soDoesOneWhoseColumnsAreNamedByOptions`.

@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,15 +21,6 @@ import java.util.stream.Stream;
 final class Columns {
     /** A unit in brackets, and all but letters and digits. */
     private static final Pattern DECORATION = Pattern.compile("\\(.*\\)|\\[.*]|[^\\p{L}\\p{N}]");
-
-    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+");
-    private static final Pattern BACKWARDS = Pattern.compile("(?i)(?<![a-z']|u\\.)(?:w|west|s|south)(?![a-z])");
-
-    /** Beside these, a word for west or south explains the sign, or stands for seconds. */
-    private static final Pattern SIGNED = Pattern.compile(
-            "(?i)(?<![a-z])(?:e|east|n|north|m|min|neg[a-z]*+|minus|-\\s?+(?:w|west|s|south))(?![a-z])|<\\s?+0");
-
-    private static final Pattern RADIANS = Pattern.compile("(?i)[(\\[]\\s*+rad(?:ians?+)?+\\.?\\s*+[)\\]]");
 
     final List<String> names;
 
@@ -83,11 +74,11 @@ final class Columns {
 
     /** Under a heading such as {@code (W)}, 74 means -74, or the heading is wrong and -74 is there already. */
     private static void refuseOtherUnits(Field field, String name) {
-        if ((field == Field.LAT || field == Field.LON) && countsBackwards(name)) {
+        if ((field == Field.LAT || field == Field.LON) && Heading.countsBackwards(name)) {
             throw new BadFileException("the column " + quote(name) + " counts towards the west or south; make those"
                     + " degrees negative, and take that out of its name");
         }
-        if ((field == Field.LAT || field == Field.LON) && RADIANS.matcher(name).find()) {
+        if ((field == Field.LAT || field == Field.LON) && Heading.isInRadians(name)) {
             throw new BadFileException("the column " + quote(name) + " is in radians; convert it to degrees");
         }
     }
@@ -98,7 +89,7 @@ final class Columns {
      * @param headed whether these names are from a header
      */
     boolean isContradictedBy(List<String> cells, boolean headed) {
-        if (hasPosition(cells) || (score(cells, Map.of()) < 3 && !(headed && hasOwnNamesIn(cells)))) {
+        if (hasPosition(cells) || (score(cells, Map.of()) < 3 && !(headed && namesAPosition(cells)))) {
             return false;
         }
         if (headed
@@ -111,16 +102,25 @@ final class Columns {
                         > count(cells.stream().skip(field.getValue()).limit(1).toList(), Map.of(), field.getKey()));
     }
 
-    /** Whether the cells repeat the names of the position's columns, which may have been chosen by an option. */
-    private boolean hasOwnNamesIn(List<String> cells) {
-        return Stream.of(Field.LAT, Field.LON, Field.POSITION)
-                .filter(this::has)
-                .allMatch(field -> !name(field).isBlank() && named(name(field), cells).length > 0);
+    /** By the usual names of both coordinates, or by this table's own, which may have been chosen by an option. */
+    private boolean namesAPosition(List<String> cells) {
+        return count(cells, Map.of(), Field.LAT, Field.LON) == 2
+                || Stream.of(Field.LAT, Field.LON, Field.POSITION)
+                        .filter(this::has)
+                        .allMatch(field -> !name(field).isBlank() && named(name(field), cells).length > 0);
     }
 
+    /** The names of a position in one cell are no synonyms, as they tell its order. */
     private static boolean meanTheSame(String name, String other) {
-        return name.strip().equalsIgnoreCase(other.strip())
-                || Stream.of(Field.values())
+        // Joined files keep their byte-order marks, behind which a quote does not open a cell.
+        if (name.strip()
+                .equalsIgnoreCase(CharMatcher.anyOf("\uFEFF\"").trimFrom(other).strip())) {
+            return true;
+        }
+        return !Heading.countsBackwards(other)
+                && !Heading.isInRadians(other)
+                && Stream.of(Field.values())
+                        .filter(field -> field != Field.POSITION || plain(name).equals(plain(other)))
                         .anyMatch(field ->
                                 count(List.of(name), Map.of(), field) + count(List.of(other), Map.of(), field) == 2);
     }
@@ -136,14 +136,6 @@ final class Columns {
                         ? 2 * count(names, chosen, Field.POSITION)
                         : count(names, chosen, Field.LAT, Field.LON))
                 + count(names, chosen, Field.ID);
-    }
-
-    private static boolean countsBackwards(String name) {
-        return BRACKETS.matcher(name)
-                .results()
-                .map(MatchResult::group)
-                .anyMatch(unit ->
-                        BACKWARDS.matcher(unit).find() && !SIGNED.matcher(unit).find());
     }
 
     private static boolean hasOneCellPosition(List<String> names, Map<Field, String> chosen) {

@@ -98,7 +98,11 @@ class ExactImportTest {
                 "lat,lon (degrees west)",
                 "lat,lon (dec. deg. W)",
                 "lat,lon (ºW)",
-                "lat (S WGS84),lon"
+                "lat (S WGS84),lon",
+                "lat,lon (+W/-E)",
+                "lat,lon (west positive and east negative)",
+                "lat,lon (deg W / negative = E)",
+                "lat,lon (dec-deg west of Greenwich)"
             })
     void aHeaderThatCountsWestOrSouthIsRefused(String names) {
         assertThatThrownBy(() -> read("a.csv", "id," + names + "\na,40.7,74\n"))
@@ -111,7 +115,14 @@ class ExactImportTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"lat (south is negative),lon (-W)", "lat (D M S),lon (+E -W)", "lat (U.S.),lon (east or west)"})
+            strings = {
+                "lat (south is negative),lon (-W)",
+                "lat (D M S),lon (+E -W)",
+                "lat (U.S.),lon (east or west)",
+                "lat (- for south),lon (W = -)",
+                "lat (south is below 0),lon (South Africa)",
+                "Latitude(s),Longitude(s)"
+            })
     void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
         assertThat(read("a.csv", "id," + names + "\na,40.7,-74\n").items()).containsExactly("default/a 40.7 -74.0 ");
     }
@@ -229,6 +240,25 @@ class ExactImportTest {
                 .hasMessageContaining("line 3 is another header");
         assertThat(read("a.csv", "id,lat,lon,age\na,1,2,5\nID,Lat,Lon, Age\nb,3,4,6\n")
                         .items())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,lat,lon\na,1,2\nname,longitude,latitude\n",
+                "id,lat_lon\na,`1,2`\nid,lon_lat\n",
+                "id,lat,lon (E)\na,1,2\nid,lat,lon (W)\n",
+                "id,lat,lon\na,1,2\nid,lat (rad),lon (rad)\n"
+            })
+    void soDoesOneThatChangesTheOrderOrUnitOfThePosition(String text) {
+        assertThatThrownBy(() -> read("a.csv", text)).hasMessageContaining("line 3 is another header");
+    }
+
+    @Test
+    void butNotTheSameOneBehindAByteOrderMark() {
+        String file = "\uFEFFname,id,lat,lon\nx,%s,1,2\n";
+        assertThat(read("a.csv", file.formatted("a") + file.formatted("b")).items())
                 .hasSize(2);
     }
 

@@ -1,0 +1,52 @@
+package dev.meander.transfer;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What the brackets in the name of a coordinate's column say about its numbers. */
+final class Heading {
+    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+");
+    private static final Pattern RADIANS = Pattern.compile("(?i)[(\\[]\\s*+rad(?:ians?+)?+\\.?\\s*+[)\\]]");
+    private static final Pattern BETWEEN_CLAUSES = Pattern.compile("(?i)[,;/]|\\b(?:and|or)\\b|\\s(?=[+−-][a-z])");
+
+    /** Not in the name of a place. */
+    private static final Pattern BACK = word("(?<!'|u\\.)(?:w|s|(?:west|south)(?!(?-i: [A-Z][a-z])))");
+
+    private static final Pattern FORTH = word("e|east|n|north");
+    private static final Pattern MINUTES = word("m|min");
+    private static final Pattern PLUS = Pattern.compile("(?i)\\+|\\bpos|\\bplus");
+    private static final Pattern MINUS =
+            Pattern.compile("(?i)(?<![a-z0-9])[−-]|[−-](?![a-z0-9])|\\bneg|\\bminus|\\bbelow|<\\s?+0");
+
+    private Heading() {}
+
+    private static Pattern word(String choices) {
+        return Pattern.compile("(?i)(?<![a-z])(?:" + choices + ")(?![a-z])");
+    }
+
+    static boolean isInRadians(String name) {
+        return RADIANS.matcher(name).find();
+    }
+
+    /** Whether it says that west or south is positive, or names only that side and gives it no sign. */
+    static boolean countsBackwards(String name) {
+        Matcher brackets = BRACKETS.matcher(name);
+        // "Latitude(s)" is a plural.
+        if (!brackets.find() || name.endsWith("e(s)")) {
+            return false;
+        }
+        String unit = brackets.group();
+        for (String clause : BETWEEN_CLAUSES.splitAsStream(unit).toList()) {
+            boolean back = has(BACK, clause);
+            boolean minus = has(MINUS, clause);
+            if (back != has(FORTH, clause) && minus != has(PLUS, clause)) {
+                return back != minus;
+            }
+        }
+        return has(BACK, unit) && !has(FORTH, unit) && !has(MINUTES, unit) && !has(MINUS, unit);
+    }
+
+    private static boolean has(Pattern pattern, String text) {
+        return pattern.matcher(text).find();
+    }
+}
