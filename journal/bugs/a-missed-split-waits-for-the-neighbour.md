@@ -34,4 +34,5 @@ It needs cluster version 2. The displaced replica returns by a whole copy, not b
 
 ## Test
 
-`PendingSplitScenarioTest` and `DisplacementScenarioTest`.
+`PendingSplitScenarioTest` and `DisplacementScenarioTest`. The two cases in which the replica stays are expected failures in the latter:
+`theNewRangeServesThoughTheVoterHasRestarted` and `theNewRangeServesThoughTheVoterHasLoggedAnotherSplitThatWasNeverCommitted`.

@@ -26,4 +26,4 @@ If the servers' clock has gone back behind that write, the drop waits 4 s and go
 
 ## Test
 
-`LateWriteScenarioTest`.
+`LateWriteScenarioTest`. The case of a clock that has gone back is an expected failure, `VersionClockScenarioTest.aWriteInDoubtDoesNotOutliveItsClientsDrop`.

@@ -16,4 +16,4 @@ one get see a write and the next miss it, under any load.
 
 **Cost.** Such a get takes four round trips. Client and server both need this release.
 
-**Test.** `HeldUpWriteScenarioTest`, in which all eight seeds failed before.
+**Test.** `HeldUpWriteScenarioTest`, in which all eight seeds failed before. The wait after a drop is an expected failure there, `getsAreAnsweredWhileDisksAreFullSoonAfterADrop`.

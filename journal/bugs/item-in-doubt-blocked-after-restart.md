@@ -37,4 +37,5 @@ Such a receipt stays until the clock has caught up, also if its item is deleted.
 
 ## Test
 
-`VersionClockScenarioTest`, and the two tests of stamps ahead in `HomeStateTest`.
+`VersionClockScenarioTest`, and the two tests of stamps ahead in `HomeStateTest`. The late copy after `recover` is an expected failure,
+`VersionClockScenarioTest.aLateCopyIsNotAppliedAgainByAHomeThatHasLostItsReceipt`.

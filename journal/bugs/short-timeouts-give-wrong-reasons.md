@@ -16,4 +16,5 @@ write and shown it to an earlier get, so the old state would be stale. Nor can t
 
 **Cost.** None.
 
-**Test.** `ShortTimeoutScenarioTest`. Its get failed before, and its writes ended `overloaded` in each of the six cases.
+**Test.** `ShortTimeoutScenarioTest`. Its get failed before, and its writes ended `overloaded` in each of the six cases. What is left is an expected failure there,
+`writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority`: 228 of its 1,000 writes end `outcome_unknown`, from 6 s after the loss.

@@ -4,8 +4,10 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
 import dev.meander.server.range.SavedState;
 import dev.meander.sim.check.Area;
@@ -13,8 +15,10 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Command;
 import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.ReplicaRecord;
@@ -90,6 +94,55 @@ class DisplacementScenarioTest {
     }
 
     @Test
+    void theNewRangeServesThoughTheVoterHasLoggedAnotherSplitThatWasNeverCommitted() {
+        stage.lead(CUT, behind);
+        stage.cluster.network.setCensor(message -> without(message, _ -> true));
+        Order.Split.Builder split = Order.Split.newBuilder().addKeys(Wire.of(CUT));
+        stage.cluster.order(Order.newBuilder().setRange(old).setSplit(split));
+        stage.world.runFor(5 * SECONDS);
+        List<Runnable> resumes = splitAndLoseTheOthers(_ -> true);
+        assertWaitsFor(resumes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNewRangeServesThoughTheVoterHasRestarted(boolean torn) {
+        split(_ -> true);
+        Runnable resumeShared = shared.pause();
+        stage.world.runFor(10 * SECONDS);
+        // A peer that ran throughout would end the doubt.
+        List<Machine> rest = stage.cluster.machines.stream()
+                .filter(machine -> machine != shared)
+                .toList();
+        rest.forEach(machine -> machine.stop(true));
+        if (torn) {
+            behind.drive.image.tearLogTail(false);
+        }
+        rest.forEach(Machine::start);
+        stage.world.runFor(15 * SECONDS);
+        assertThat(behind.host().confirmed()).isTrue();
+        List<Runnable> resumes = List.of(resumeShared, spare.pause());
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(20 * SECONDS);
+
+        if (torn) {
+            assertWaitsFor(resumes);
+        } else {
+            assertAnswers(NEW);
+        }
+    }
+
+    /** The known issue: the new range answers only once the others are back. */
+    private void assertWaitsFor(List<Runnable> resumes) {
+        MeanderException error =
+                stage.client.readNow(Question.search(new Area.Circle(NEW, 0))).error();
+        resumes.forEach(Runnable::run);
+        stage.world.runFor(10 * SECONDS);
+        assertAnswers(NEW);
+        KnownIssue.shows("has no majority", () -> assertThat(error).isNull());
+    }
+
+    @Test
     void aRecoveryFindsTheRowsOfTheDisplacedReplica() {
         splitAndLoseTheOthers(_ -> true);
         assertAnswers(NEW);
@@ -131,6 +184,15 @@ class DisplacementScenarioTest {
 
     /** Gives the ways to resume {@code shared} and {@code spare}. */
     private List<Runnable> splitAndLoseTheOthers(Predicate<RaftMessage> missed) {
+        split(missed);
+        List<Runnable> resumes = Stream.of(shared, spare).map(Machine::pause).toList();
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(20 * SECONDS);
+        return resumes;
+    }
+
+    /** Leaves {@code behind} without copies, and without the messages that it {@code missed}. */
+    private void split(Predicate<RaftMessage> missed) {
         long behindId = behind.host().self().getId();
         stage.cluster.network.setCensor(
                 message -> Ids.nodeOf(message.getSnapshot().getRecord().getReplica()) == behindId
@@ -138,10 +200,6 @@ class DisplacementScenarioTest {
                         : message.getPeer().getTo() == behindId ? without(message, missed) : message);
         stage.split(CUT);
         stage.place(Key.FIRST, List.of(behind, shared, spare));
-        List<Runnable> resumes = Stream.of(shared, spare).map(Machine::pause).toList();
-        stage.cluster.network.setCensor(message -> message);
-        stage.world.runFor(20 * SECONDS);
-        return resumes;
     }
 
     private Message without(Message message, Predicate<RaftMessage> lost) {

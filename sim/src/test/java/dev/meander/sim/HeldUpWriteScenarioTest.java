@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.MeanderException;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Name;
@@ -14,12 +15,16 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gets of items whose homes have logged a write that the ground cannot take. The history's checker judges each answer. */
 class HeldUpWriteScenarioTest {
@@ -64,6 +69,35 @@ class HeldUpWriteScenarioTest {
             stage.rest();
         }
         stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void getsAreAnsweredWhileDisksAreFullSoonAfterADrop(boolean ofTheirLayer) {
+        Stage stage = new Stage(1, 3, Map.of());
+        Name dropped = ofTheirLayer ? bike(ITEMS) : new Name("cars", "c");
+        stage.put(dropped, SPOT);
+        var drop = stage.client.client.dropLayer(dropped.layer());
+        stage.cluster.await("the drop", 10, drop::isDone);
+        assertThat(drop.join()).isEqualTo(1);
+        stage.populate(ITEMS);
+
+        for (int i = 0; i < ITEMS; i++) {
+            stage.client.write(List.of(Edit.put(bike(i), stage.town.place())), _ -> {});
+            stage.world.runFor(MILLIS / 20);
+        }
+        stage.cluster.machines.subList(0, 2).forEach(machine -> machine.drive.nearlyFull++);
+        List<MeanderException> errors = IntStream.range(0, ITEMS)
+                .mapToObj(i -> stage.client.readNow(Question.get(bike(i))).error())
+                .filter(Objects::nonNull)
+                .toList();
+
+        if (ofTheirLayer) {
+            KnownIssue.shows(
+                    "had yet to take the latest write", () -> assertThat(errors).isEmpty());
+        } else {
+            assertThat(errors).isEmpty();
+        }
     }
 
     private void get(Stage stage, Name name) {

@@ -13,6 +13,7 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timeout that is shorter than a failover ends calls early, and must not change the reason that they are given. */
 class ShortTimeoutScenarioTest {
@@ -50,6 +52,40 @@ class ShortTimeoutScenarioTest {
         assertThat(outcomes.stream().map(outcome -> outcome.error().code()).distinct())
                 .contains(ErrorCode.UNAVAILABLE)
                 .doesNotContain(ErrorCode.OVERLOADED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {700, 10_000})
+    void writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority(long timeoutMillis) {
+        Stage stage = new Stage(3, 5, Map.of());
+        SimClient client = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(timeoutMillis)));
+        Point place = stage.town.place();
+        assertThat(client.writeNow(Edit.put(bike(0), place)).error()).isNull();
+        List<Machine> lost = stage.cluster
+                .holders(stage.cluster.rangeOf(key(bike(0), place)))
+                .subList(0, 2);
+        assertThat(stage.cluster.holders(stage.cluster.rangeOf(bike(0).stored().homeKey())))
+                .doesNotContainAnyElementsOf(lost);
+        lost.forEach(machine -> machine.stop(false));
+        stage.world.runFor(6 * SECONDS);
+
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 0; i < 1000; i++) {
+            client.write(List.of(Edit.put(bike(0), place)), outcomes::addAll);
+            stage.world.runFor(5 * MILLIS);
+        }
+        stage.cluster.await("the writes", 11, () -> client.running() == 0);
+
+        List<ErrorCode> codes = outcomes.stream()
+                .map(outcome -> outcome.error().code())
+                .distinct()
+                .toList();
+        Runnable refused = () -> assertThat(codes).containsExactly(ErrorCode.UNAVAILABLE);
+        if (timeoutMillis < 1000) {
+            KnownIssue.shows("OUTCOME_UNKNOWN", refused::run);
+        } else {
+            refused.run();
+        }
     }
 
     @Test

@@ -6,13 +6,23 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
+import dev.meander.client.Write;
+import dev.meander.geo.Key;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionClockScenarioTest {
     @Test
@@ -27,10 +37,7 @@ class VersionClockScenarioTest {
     void anItemInDoubtCanBeWrittenAfterAllDisksAreRestored() {
         Stage stage = new Stage(1, 3, Map.of());
         stage.put(bike(0), stage.town.place());
-        stage.world.runFor(2 * SECONDS);
-        Map<Machine, DiskImage> copies = new HashMap<>();
-        stage.cluster.machines.forEach(machine -> copies.put(machine, machine.drive.image.copy()));
-        restartUnderAWrite(stage, machine -> machine.restore(copies.get(machine)));
+        restartUnderAWrite(stage, snapshots(stage));
         stage.put(bike(0), stage.town.place());
     }
 
@@ -42,18 +49,99 @@ class VersionClockScenarioTest {
         stage.put(bike(0), stage.town.place());
     }
 
-    /** The last version is 50 s old by then, and the wall clocks are further behind. */
-    private static void restartUnderAWrite(Stage stage, Consumer<Machine> whileDown) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteInDoubtDoesNotOutliveItsClientsDrop(boolean clockWentBack) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        WriteCopy inDoubt = restartUnderAWrite(stage, clockWentBack ? snapshots(stage) : _ -> {});
+        assertThat(await(stage, stage.client.client.dropLayer(bike(0).layer()))).isEqualTo(2);
+        // Until the clock has caught up, the stamp is refused as ahead of it.
+        stage.world.runFor(clockWentBack ? 50 * SECONDS : 0);
+        inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
+
+        Optional<Item> item = get(stage);
+        Runnable staysDropped = () -> assertThat(item).as("the dropped item").isEmpty();
+        if (clockWentBack) {
+            KnownIssue.shows("the dropped item", staysDropped::run);
+        } else {
+            staysDropped.run();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCopyIsNotAppliedAgainByAHomeThatHasLostItsReceipt(boolean clockWentBack) {
+        Stage stage = new Stage(1, 6, Map.of());
+        var place = stage.town.place();
+        Key home = bike(0).stored().homeKey();
+        stage.put(bike(0), place);
+        Consumer<Machine> whileDown = clockWentBack ? snapshots(stage) : _ -> {};
+        // So that the clock does not catch up before the recovery.
+        stage.world.runFor(120 * SECONDS);
+        restartUnderAWrite(stage, whileDown);
+        WriteCopy saved = new WriteCopy(stage, stage.client, () -> stage.put(bike(0), place));
+        Write later = Write.put(bike(0).layer(), bike(0).id(), 1, 2, new byte[0]);
+        long latest = await(
+                        stage,
+                        stage.cluster.addClient(options -> options).client.write(later))
+                .version();
+
+        List<Machine> lost = stage.cluster.holders(stage.cluster.rangeOf(home));
+        stage.place(
+                Key.FIRST,
+                stage.cluster.machines.stream()
+                        .filter(machine -> !lost.contains(machine))
+                        .toList());
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        lost.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+        assertThat(get(stage).orElseThrow().version()).isEqualTo(latest);
+        saved.deliverTo(stage.leader(home));
+
+        long version = get(stage).orElseThrow().version();
+        Runnable unchanged =
+                () -> assertThat(version).as("the version after the copy").isEqualTo(latest);
+        if (clockWentBack) {
+            KnownIssue.shows("the version after the copy", unchanged::run);
+        } else {
+            unchanged.run();
+        }
+    }
+
+    private static Optional<Item> get(Stage stage) {
+        return await(stage, stage.client.client.get(bike(0).layer(), bike(0).id()));
+    }
+
+    private static <T> T await(Stage stage, CompletableFuture<T> call) {
+        stage.cluster.await("a call", 11, call::isDone);
+        return call.join();
+    }
+
+    /** Copies all disks, and gives the way to restore one. */
+    private static Consumer<Machine> snapshots(Stage stage) {
+        stage.world.runFor(2 * SECONDS);
+        Map<Machine, DiskImage> copies = new HashMap<>();
+        stage.cluster.machines.forEach(machine -> copies.put(machine, machine.drive.image.copy()));
+        return machine -> machine.restore(copies.get(machine));
+    }
+
+    /** The last version is 50 s old by then, and the wall clocks are further behind. Gives the write in doubt. */
+    private static WriteCopy restartUnderAWrite(Stage stage, Consumer<Machine> whileDown) {
         stage.world.runFor(50 * SECONDS);
         // A client sends a write only to a server that it has just heard from.
         var _ = stage.client.client.get(bike(0).layer(), bike(0).id());
         stage.world.runFor(5 * MILLIS);
         stage.cluster.machines.forEach(Machine::pause);
-        assertThat(stage.client
-                        .writeNow(Edit.put(bike(0), stage.town.place()))
-                        .error()
-                        .code())
-                .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        WriteCopy inDoubt = new WriteCopy(
+                stage,
+                stage.client,
+                () -> assertThat(stage.client
+                                .writeNow(Edit.put(bike(0), stage.town.place()))
+                                .error()
+                                .code())
+                        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
 
         for (Machine machine : stage.cluster.machines) {
             machine.stop(true);
@@ -63,5 +151,6 @@ class VersionClockScenarioTest {
         stage.cluster.machines.forEach(Machine::start);
         stage.rest();
         stage.put(bike(1), stage.town.place());
+        return inDoubt;
     }
 }
