@@ -225,6 +225,19 @@ class SnapshotMoversScenarioTest {
     }
 
     @Test
+    void keptRowsAlsoGoWhileTheDisksAreFull() {
+        arrange(false);
+        stage.put(bike(2), SYDNEY);
+        stage.world.runFor(5 * SECONDS);
+        assertThat(keptRows()).isPositive();
+
+        stage.cluster.machines.forEach(machine -> machine.drive.nearlyFull++);
+        stage.world.runFor(70 * SECONDS);
+
+        assertThat(keptRows()).isZero();
+    }
+
+    @Test
     void anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention() {
         arrange(false);
         snapshot(early);

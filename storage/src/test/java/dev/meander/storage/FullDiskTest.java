@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.meander.geo.Key;
+import dev.meander.testkit.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,6 +107,34 @@ class FullDiskTest {
             assertThat(driver.runUntil(() -> runs.list().length != 4, Duration.ofSeconds(2)))
                     .isFalse();
             assertThat(driver.disk.hasRoom()).isTrue();
+        }
+    }
+
+    /** As when a burst of moves has left kept rows, which are deleted later. */
+    @Test
+    void aDiskThatDeadRowsHaveFilledGetsItsRoomBack() throws IOException {
+        Changes rows = new Changes();
+        Changes deletes = new Changes();
+        for (int row = 0; row < 2000; row++) {
+            rows.putRow(new Key(row, 0), new byte[1], new byte[10_000]);
+            if (row >= 500) {
+                deletes.deleteRow(new Key(row, 0), new byte[1]);
+            }
+        }
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            driver.checkpoint(rows);
+        }
+        // The reserve is 8 MiB.
+        long free = Files.getFileStore(volume).getUsableSpace();
+        Files.write(volume.resolve("filler"), new byte[(int) free - (6 << 20)]);
+
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            await(driver, () -> !driver.disk.hasRoom());
+            deletes.estimateLive(500, 5_000_000);
+            driver.checkpoint(deletes);
+
+            boolean room = driver.runUntil(driver.disk::hasRoom, Duration.ofSeconds(5));
+            KnownIssue.shows("room", () -> assertThat(room).as("room").isTrue());
         }
     }
 

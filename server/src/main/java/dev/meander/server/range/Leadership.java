@@ -324,10 +324,11 @@ public final class Leadership {
         replica.wake();
     }
 
-    /** Never behind a merge, which brings in marks that were counted elsewhere, nor in a range that is being absorbed. */
+    /** Never behind a merge, which brings in marks that were counted elsewhere, nor in a range that is being absorbed. A full disk needs it most. */
     private boolean forget(long mark) {
         return mayReshape()
-                && obstacle() == null
+                && replica.replicated()
+                && obstacleBesideRoom() == null
                 && (replica.kind() != RangeKind.GROUND || vigil.isOver())
                 && propose(Command.newBuilder().setForget(mark).build(), result -> {}, () -> {});
     }
