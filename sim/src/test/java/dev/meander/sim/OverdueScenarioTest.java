@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Items fall due while their ranges have no majority, so they are long overdue when those return. */
 class OverdueScenarioTest {
@@ -28,6 +30,31 @@ class OverdueScenarioTest {
         MOST_KILLED_AND_ONE_STAYS_AWAY,
         MOST_PAUSED,
         HALVES
+    }
+
+    /** No leader of the control range has lasted for five minutes when the clocks are set back by an hour. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aStartWithClocksThatAreBehindCostsAtMostFiveMinutes(int leaderChanges) {
+        Stage stage = new Stage(1, 3, Map.of());
+        List<Machine> machines = stage.cluster.machines;
+        stage.world.runFor(200 * SECONDS);
+        for (int i = 1; i <= leaderChanges; i++) {
+            stage.lead(Key.CONTROL, machines.get(i % 3));
+            stage.world.runFor(200 * SECONDS);
+        }
+        Details details = new Details(null, Map.of(), 20_000, List.of());
+        Edit edit = new Edit(bike(0), stage.town.place(), 0, Condition.NONE, details);
+        assertThat(stage.client.writeNow(edit).error()).isNull();
+
+        machines.forEach(machine -> machine.stop(true));
+        machines.forEach(machine -> machine.computer.jumpWallClock(-3600 * SECONDS));
+        machines.forEach(Machine::start);
+        stage.world.runFor(340 * SECONDS);
+
+        SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
+        assertThat(found.error()).isNull();
+        assertThat(found.hits()).isEmpty();
     }
 
     @ParameterizedTest
