@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix with the
 labelled them all. Those that are still open are among the README's [known issues](../../README.md#known-issues).
 
 - [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
+- [A dropped layer came back through a run with a bad index](a-bad-index-undoes-a-drop.md)
 - [`cancelDrain` returned before the cancel was committed](a-cancel-returned-before-its-commit.md)
 - [A search that chased an item contacted a server outside its covering](a-chase-contacts-a-stranger.md)
 - [A gateway never found the servers that had joined since its last poll](a-client-missed-new-servers.md)
@@ -11,8 +12,11 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
 - [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
 - [A drain stood still while a zone was out](a-drain-waited-for-a-zone.md)
+- [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
+- [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
+- [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
@@ -20,19 +24,24 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
-- [A voter that missed a split waits for the neighbour](a-missed-split-waits-for-the-neighbour.md)
+- [A quiet range never repeated a lost confirmation round](a-lost-round-is-never-repeated.md)
+- [A voter that missed a split waited for the neighbour](a-missed-split-waits-for-the-neighbour.md)
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
-- [A new cluster refuses writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
+- [A new cluster refused writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
+- [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
+- [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
+- [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
+- [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
@@ -62,6 +71,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
 - [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
 - [On slow disks expiry fell ever further behind](expiry-starves-on-slow-disks.md)
+- [`explain` left out the server through which a search was sent](explain-omits-the-relay.md)
 - [`explain` left out the witness of a search](explain-omits-the-witness.md)
 - [`export /dev/stdout >> file` replaced the file](export-to-dev-stdout-replaces-file.md)
 - [A batch whose writes all failed counted as `ok`](failed-batches-count-ok.md)
@@ -72,6 +82,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A put that was folded with older ones timed out with the oldest](folded-put-timed-out-early.md)
 - [A NUL got a formula past the export's guard](formula-behind-nul.md)
 - [A founder heard only one address of a name](founder-hears-one-address.md)
+- [While disks were full, gets failed for each item that had a write under way as they filled](full-disks-fail-gets.md)
 - [Gateways failed `/readyz` while they served, if the control range was silent](gateways-were-not-ready-beside-a-silent-control-range.md)
 - [`get` never caught an item that was patched faster than a round trip](get-never-catches-mover.md)
 - [A cluster that had grown from one server was healthy with one replica](grown-cluster-healthy-with-one-replica.md)
@@ -79,16 +90,21 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A leader whose checkpoints hung refused writes, beside two sound replicas](hung-checkpoints-refuse-writes.md)
 - [A leader whose disk stopped answering reads kept its ranges, and their writes failed for good](hung-reads-stall-writes.md)
 - [64 idle connections locked a server's probes out](idle-connections-locked-probes-out.md)
+- [An idle server whose reads hung stayed ready and healthy](idle-server-hides-hung-reads.md)
 - [An import dropped cells and lists, and took west for east](import-drops-cells.md)
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
+- [Most spellings of a westward heading were imported as east](import-takes-west-for-east.md)
 - [An interrupted `recover` never named the items that it gave up](interrupted-recover-hides-losses.md)
 - [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)
 - [Two joined tables were saved with their coordinates swapped](joined-tables-swap-coordinates.md)
+- [Two joined tables could swap the columns that hold no position](joined-tables-swap-other-columns.md)
+- [A burst of moves fills the disks with kept rows, and the room does not come back](kept-rows-fill-the-disks.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
+- [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
 - [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)
 - [An edge of nearly half the globe took in items beyond its end](long-edge-overshoots.md)
@@ -113,19 +129,23 @@ labelled them all. Those that are still open are among the README's [known issue
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
+- [`recover --plan` went on past bad blocks that it found after its fence](plan-ignores-later-bad-blocks.md)
 - [A burst of hard polygons stops a cluster](polygons-stop-a-cluster.md)
 - [A plain object's id was replaced by one under `properties`](properties-replace-a-plain-objects-id.md)
 - [An HTTP put lost the fields after the 33rd member](put-drops-late-fields.md)
 - [A client throttled quiet ground along with a crowd](quiet-ground-throttled-with-crowd.md)
 - [Without follower reads, one broken link from a client failed a range's searches](reads-took-no-detour.md)
 - [An empty disk was ready before it had any range](ready-before-refill.md)
+- [`recover` let in an empty server under a running server's name](recover-admits-a-namesake.md)
 - [`recover` cannot name a write, or keep a delete, of which no disk has a trace](recover-cannot-know-what-no-disk-holds.md)
 - [`recover` let a server join whose build was too old, and stopped when that did](recover-enlists-too-old-a-build.md)
 - [`recover` erased the other sound copies while the new range had only one](recover-erases-the-other-copies.md)
+- [`recover` made voters of servers that were too full to take the rows](recover-founds-on-full-disks.md)
 - [`recover` gave up a server that ran, and that only the command could not use](recover-gives-up-a-running-server.md)
 - [`recover` gave up a survivor that failed while it ran](recover-gives-up-a-survivor.md)
 - [`recover` ignored the last copy, on a disk that it had given up before](recover-ignores-a-given-up-disk.md)
 - [`recover` ignored the remnants in a folder that was set aside](recover-ignores-remnants-that-are-set-aside.md)
+- [`recover` listed deleted and dropped items as lost](recover-lists-deleted-items-as-lost.md)
 - [`recover` never ended if an empty server ran the last release](recover-loops-on-an-old-spare.md)
 - [`recover --accept-loss` lost more than the look before it had shown](recover-loses-more-than-it-showed.md)
 - [`recover` destroyed moving items that a sound copy had](recover-loses-movers-beside-a-sound-copy.md)
@@ -136,20 +156,28 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` stops at a range that loses its majority just after the first survey](recover-stops-amid-a-move.md)
 - [`recover` held every home, and then stopped at ground that had no room](recover-stops-at-ground-without-room.md)
 - [`recover` brought back items that a sound copy had as deleted](recover-undeletes-beside-a-sound-copy.md)
+- [`recover` brought back a dropped layer, and a restore that had ended](recover-undoes-a-finished-drop.md)
 - [`recover` waited five minutes for a server whose disk had no room](recover-waits-for-a-full-server.md)
 - [Items expired early after `recover` founded the control range again](recovery-forgets-clock-lead.md)
+- [A Redis `DEL` deleted members that its connection had added after it](redis-del-deletes-later-members.md)
+- [A long Redis pipeline deadlocked at 1.5 MiB of unread replies](redis-pipeline-deadlocks.md)
+- [Redis commands that were wholly refused ended `outcome_unknown`](redis-refusal-called-unknown.md)
 - [One refusal did not end with its counter's name](refusal-without-its-counter.md)
 - [A replica's id wraps after 8 million changes of its range](replica-ids-wrap.md)
 - [A restart lifted a recovery's fence, and the next run discarded the writes since](restart-lifts-a-recovery-fence.md)
 - [Servers that restarted together witnessed a paused server's dead lease](restarted-witnesses-back-a-dead-lease.md)
 - [A restore said "complete" without half of the items that never expire](restore-complete-with-items-missing.md)
-- [A restore that is killed in its last step cannot be told to have succeeded](restore-killed-in-its-last-step.md)
+- [A restore that is killed in its last step exits 4 when it is run again](restore-killed-in-its-last-step.md)
 - [A restore set back writes that had been acknowledged](restore-overwrites-acknowledged-writes.md)
 - [`notes.retention-ms` could not be changed, and nothing said so](retention-setting-ignored.md)
 - [Rows above the header were skipped as a title](rows-above-header-skipped.md)
 - [A search chased a fast-moving item without end](search-chases-without-end.md)
 - [Searches were refused in the seconds after a bulk import](searches-refused-after-an-import.md)
 - [Shares of two backups passed as one](shares-of-two-backups-pass-as-one.md)
+- [Calls with a short timeout gave the wrong reason for failing](short-timeouts-give-wrong-reasons.md)
+- [A short `status --wait` exited 0 with a server dead](short-wait-passes-a-dead-server.md)
+- [A server whose disk hung exited with 143 after SIGTERM](sigterm-waits-for-a-hung-disk.md)
+- [With slow checkpoints and writes going on, no export or backup got on](slow-checkpoints-stop-a-backup.md)
 - [With a low rate and large pieces, an empty server was never filled](slow-copies-never-end.md)
 - [A restore from snapshots lost items that were saved before any of them](snapshots-lose-movers.md)
 - [A restore that stalled before its last step ended a later restore](stalled-restore-ends-a-later-one.md)
@@ -157,6 +185,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A status timed out now and then while two of three servers were silent](status-met-silent-servers-twice.md)
 - [A search of a range that had stopped did not say why](stopped-range-gave-no-reason.md)
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
+- [`recover` missed a bad block in a range that a copy's log absorbs](survey-misses-a-bad-block-behind-a-merge.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
@@ -167,4 +196,6 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`upgrade` went on asking for a drain that had been done](upgrade-refuses-after-a-drain.md)
 - [`vouch` ended the doubt about a decayed end of the log](vouch-ends-a-doubt.md)
 - [A `drain` that was still waiting undid `drain --cancel`](waiting-drain-undoes-its-cancel.md)
+- [Without a control range, `status` showed a waiting server as up](waiting-server-shows-as-up.md)
 - [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)
+- [A few writes were refused as a zone returned](writes-refused-as-a-zone-returns.md)
