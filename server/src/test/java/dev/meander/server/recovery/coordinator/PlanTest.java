@@ -11,6 +11,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Copy;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
+import dev.meander.wire.Server;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,7 +89,12 @@ class PlanTest {
         Census census = new Census(0, new TreeMap<>(), new TreeMap<>(), Set.of(), Set.of());
         for (Copy copy : copies) {
             census.answers()
-                    .put(copy.getNode(), Survey.newBuilder().addCopies(copy).build());
+                    .put(
+                            copy.getNode(),
+                            Survey.newBuilder()
+                                    .setSelf(Server.newBuilder().setName("n" + copy.getNode()))
+                                    .addCopies(copy)
+                                    .build());
         }
         return Plan.of(census, new ClusterMap(0), new SpanSet(List.of(leaderless)));
     }
