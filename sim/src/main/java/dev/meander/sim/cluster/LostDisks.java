@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Streams;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.SavedState;
@@ -13,6 +14,7 @@ import dev.meander.wire.DiskState;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.Server;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -72,19 +74,27 @@ public final class LostDisks {
     }
 
     private static boolean hasMajority(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
-        return !lacksQuorum(cluster, usable)
+        return !lacksQuorum(cluster, range, usable)
                 && Stream.concat(Stream.of(range.getMembers()), loggedMembers(cluster, range::equals))
                         .noneMatch(members -> isStuck(cluster, members, usable));
     }
 
-    /** With most of a larger cluster's holders lost, every range stops. */
-    private static boolean lacksQuorum(SimCluster cluster, Set<Long> usable) {
+    /** With most of a larger cluster's holders lost, a range needs all its voters, and to be the control range or to lack one zone alone. */
+    private static boolean lacksQuorum(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
         Set<Long> holders = cluster.everKnown().routes(Span.ALL).stream()
                 .flatMap(route -> route.range().getMembers().getVotersList().stream())
                 .map(Ids::nodeOf)
                 .collect(toSet());
         long left = holders.stream().filter(usable::contains).count();
-        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left);
+        boolean whole =
+                range.getMembers().getVotersList().stream().map(Ids::nodeOf).allMatch(usable::contains);
+        long zonesLost = cluster.everKnown().servers().stream()
+                .filter(server -> holders.contains(server.getId()) && !usable.contains(server.getId()))
+                .map(Server::getZone)
+                .distinct()
+                .count();
+        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left)
+                && !(whole && (RangeKind.of(range) == RangeKind.CONTROL || zonesLost == 1));
     }
 
     private static boolean isLed(SimCluster cluster, RangeDescriptor range) {
