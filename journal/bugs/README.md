@@ -104,7 +104,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
-- [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
+- [Clocks that were set back can make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
 - [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)
 - [An edge of nearly half the globe took in items beyond its end](long-edge-overshoots.md)
@@ -189,6 +189,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
+- [Items expire early after two machines of three were paused, though the third ran on](two-paused-machines-expire-early.md)
 - [An answer was stale when the client's and the server's clocks both stopped](two-stopped-clocks-stale-answer.md)
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
 - [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)

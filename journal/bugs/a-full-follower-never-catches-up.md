@@ -16,6 +16,8 @@ A server below its reserve refused every snapshot. That rule is meant for new re
 
 A voter takes a snapshot while half of the reserve is free, which is what merges of files may use too.
 
+That is not the whole fix. A model trying to break it gave a voter 381 MiB free and 300 MB to catch up on. Its own copies took it to half of the reserve, where [no sweep frees the replaced rows](kept-rows-fill-the-disks.md), and it stayed behind. Left to try: have the planner replace such a voter.
+
 ## Cost
 
 Below half of the reserve such a replica still waits for space, and is not replaced. `status` reports the full disk, and says to stop no other server.

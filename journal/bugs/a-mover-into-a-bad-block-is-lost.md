@@ -43,3 +43,7 @@ Only in a recovery that meets a bad block in the ground beside a lagging copy. E
 
 `SoundCopyScenarioTest.anItemThatMovedIntoTheBlockGoesBackToWhereTheSoundCopyHasIt`, the `itDoesSo` tests after it, and `theSoundCopysRowIsTakenOverAnOlderOne`. The first used to pass without spares, since the search of remnants came before the snapshot.
 What is open is an expected failure in `itDoesSoIfItsHomeRowLagsOrIsInABadBlockToo`.
+
+## Review
+
+A reviewing model noted that a block with one flipped bit still has the row's bytes. Mending that bit by the block's checksum is left to try.

@@ -46,3 +46,7 @@ Every server sees the same in both. The item is overdue in the first and has 40 
 
 Refusing means no `ttl_s` during any outage of most servers, since the survivors cannot tell whether they were paused. Being late means setting the whole cluster's time back to a minority's,
 and doing so before any returning server leads a home, which nothing orders. The expected failure is `ZoneOutageScenarioTest.norIfAllAre`.
+
+## Review
+
+A reviewing model accepted the ambiguity, and named a fix that is left to try: log the deadlines of an outage as provisional in the home's own log, and extend them once the pause is known.

@@ -49,3 +49,7 @@ Above sixteen servers each makes 7 calls a second, whose answers have 10 bytes a
 every 3 s. Servers of 0.3.0 hold no such lease, and its `recover` does not wait.
 
 **Test.** `CutOffScenarioTest`, `LargeCutOffScenarioTest` and `QuorumScenarioTest`. The expected failures are `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `KnownIssuesScenarioTest` and, for the cost, the two tests of `CutOffScenarioTest` that end in `ThoughMostOfTheClusterIsOutOfReach`.
+
+## Review
+
+A reviewing model found that the argument holds for a majority, but not for exactly half. Asking for more than half would cost only availability, and is left to try.

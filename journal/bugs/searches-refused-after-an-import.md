@@ -17,3 +17,7 @@ searches fail as `unavailable`. At three tenths of that price, where each has 2 
 **Cost.** In the 11 s after those loads, a real overload of searches waits up to 3 s before it is refused.
 
 **Test.** `ImportScenarioTest.searchesThatFallBehindWhileRangesAreLoadedAreAnswered`, where 499 of 4,000 failed before. `searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors` is expected to fail.
+
+## Review
+
+A reviewing model did not accept that the servers are simply full: the test prices the bytes of messages, not loading, and fails as `unavailable`. Giving pings and searches priority over loads is left to try.

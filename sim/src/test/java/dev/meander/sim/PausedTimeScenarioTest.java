@@ -14,10 +14,12 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,41 @@ class PausedTimeScenarioTest {
         wake.run();
 
         assertNoneGoesEarly(stage, () -> returns.forEach(Runnable::run));
+    }
+
+    /** The third has run on, and is in reach. The wall clocks of the two are set right one after the other. */
+    @Test
+    void norIfTwoOfThreeWerePaused() {
+        // It turns on which server reports first.
+        int early = IntStream.range(0, 24)
+                .map(run -> goneEarlyAfterTwoWerePaused(run, 1500 + run % 4 * 500))
+                .sum();
+        KnownIssue.shows("gone early", () -> assertThat(early).as("gone early").isZero());
+    }
+
+    private static int goneEarlyAfterTwoWerePaused(long seed, long ms) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        List<Machine> sleepers = stage.cluster.machines.subList(0, 2);
+        stage.populate(1);
+        stage.lead(Key.CONTROL, sleepers.getFirst());
+        List<Runnable> wakes =
+                sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+        stage.world.runFor(10 * SECONDS);
+        wakes.forEach(Runnable::run);
+        stage.world.after(ms * MILLIS, () -> sleepers.getFirst().computer.jumpWallClock(10 * SECONDS));
+        stage.world.after(
+                (ms + 1500) * MILLIS, () -> sleepers.getLast().computer.jumpWallClock(10 * SECONDS));
+
+        stage.world.runFor(SECONDS);
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 1; i <= 30; i++) {
+            stage.client.write(List.of(put(stage, i)), outcomes::addAll);
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.world.runFor((TTL_SECONDS - 4) * SECONDS);
+
+        int saved = (int) outcomes.stream().filter(Outcome::saved).count();
+        return Math.max(0, 1 + saved - ids(stage).size());
     }
 
     /** It still leads, and the put reaches it before any message of its peer. That may be refused for want of the time. */
