@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Hit;
@@ -27,6 +28,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
@@ -171,6 +173,24 @@ class RecoveryFaultsScenarioTest {
         });
 
         assertThatThrownBy(run::await).hasMessageContaining("no longer what plan");
+    }
+
+    @Test
+    void aRebuildMayTakeOverHalfAMinute() {
+        replaceDisks(n1, n2);
+        Operator.Run run = operator.begin(true);
+        long usualNanos = n3.drive.readNanos;
+        Set<Machine> slowed = new HashSet<>();
+        cluster.network.tap((_, _, message) -> {
+            if (message.getRecovery().getRevive().hasSource() && slowed.add(n3)) {
+                n3.drive.readNanos = 25 * SECONDS;
+                world.after(45 * SECONDS, () -> n3.drive.readNanos = usualNanos);
+            }
+        });
+
+        Throwable failure = catchThrowable(run::await);
+
+        KnownIssue.shows("no longer here", () -> assertThat(failure).isNull());
     }
 
     private List<Machine> addTwoFullServers() {
