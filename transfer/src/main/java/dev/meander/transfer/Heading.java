@@ -10,13 +10,14 @@ final class Heading {
     private static final Pattern BETWEEN_CLAUSES = Pattern.compile("(?i)[,;/]|\\b(?:and|or)\\b|\\s(?=[+−-][a-z])");
 
     /** Not in the name of a place. */
-    private static final Pattern BACK = word("(?<!'|u\\.)(?:w|s|(?:west|south)(?!(?-i: [A-Z][a-z])))");
+    private static final Pattern BACK =
+            word("(?<!'|u\\.)(?:w|s|(?:west|south)(?!(?-i: (?!Pos|Neg|Plus|Minus|Is |Of )[A-Z][a-z])))");
 
     private static final Pattern FORTH = word("e|east|n|north");
     private static final Pattern MINUTES = word("m|min");
-    private static final Pattern PLUS = Pattern.compile("(?i)\\+|\\bpos|\\bplus");
+    private static final Pattern PLUS = Pattern.compile("(?i)\\+(?![0-9])|\\bpos|\\bplus");
     private static final Pattern MINUS =
-            Pattern.compile("(?i)(?<![a-z0-9])[−-]|[−-](?![a-z0-9])|\\bneg|\\bminus|\\bbelow|<\\s?+0");
+            Pattern.compile("(?i)(?<![a-z0-9])[−-](?![0-9])|[−-](?![a-z0-9])|\\bneg|\\bminus|\\bbelow|<\\s?+0");
 
     private Heading() {}
 

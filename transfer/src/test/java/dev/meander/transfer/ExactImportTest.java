@@ -100,6 +100,7 @@ class ExactImportTest {
                 "lat,lon (ºW)",
                 "lat (S WGS84),lon",
                 "lat,lon (+W/-E)",
+                "lat,lon (West Positive)",
                 "lat,lon (west positive and east negative)",
                 "lat,lon (deg W / negative = E)",
                 "lat,lon (dec-deg west of Greenwich)"
@@ -121,6 +122,7 @@ class ExactImportTest {
                 "lat (U.S.),lon (east or west)",
                 "lat (- for south),lon (W = -)",
                 "lat (south is below 0),lon (South Africa)",
+                "lat (degrees north -90..+90),lon (degrees east -180 to 180)",
                 "Latitude(s),Longitude(s)"
             })
     void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
