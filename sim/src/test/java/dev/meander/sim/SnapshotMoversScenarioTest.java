@@ -225,6 +225,19 @@ class SnapshotMoversScenarioTest {
     }
 
     @Test
+    void keptRowsGoWithADropOfTheirLayer() {
+        arrange(false);
+        stage.put(bike(2), SYDNEY);
+        stage.world.runFor(2 * SECONDS);
+        assertThat(keptRows()).isPositive();
+
+        stage.client.drop(IntStream.range(0, BIKES).mapToObj(Stage::bike).toList(), () -> {});
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(keptRows()).isZero();
+    }
+
+    @Test
     void keptRowsAlsoGoWhileTheDisksAreFull() {
         arrange(false);
         stage.put(bike(2), SYDNEY);
