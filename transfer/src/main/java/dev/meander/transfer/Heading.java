@@ -1,7 +1,9 @@
 package dev.meander.transfer;
 
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What the brackets in the name of a coordinate's column say about its numbers. */
 final class Heading {
@@ -37,6 +39,10 @@ final class Heading {
             return false;
         }
         String unit = brackets.group();
+        if (Stream.of(BACK, FORTH, PLUS, MINUS).allMatch(pattern -> has(pattern, unit))) {
+            // Sides and signs come in the same order, whether they alternate or not: "W+ E-", "+W -E", "W/E +/-".
+            return (last(BACK, unit) > last(FORTH, unit)) == (last(PLUS, unit) > last(MINUS, unit));
+        }
         for (String clause : BETWEEN_CLAUSES.splitAsStream(unit).toList()) {
             boolean back = has(BACK, clause);
             boolean minus = has(MINUS, clause);
@@ -45,6 +51,14 @@ final class Heading {
             }
         }
         return has(BACK, unit) && !has(FORTH, unit) && !has(MINUTES, unit) && !has(MINUS, unit);
+    }
+
+    private static int last(Pattern pattern, String text) {
+        return pattern.matcher(text)
+                .results()
+                .mapToInt(MatchResult::start)
+                .max()
+                .orElseThrow();
     }
 
     private static boolean has(Pattern pattern, String text) {
