@@ -20,6 +20,8 @@ import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A home's part in a drop, with steps and writes that come late or twice. */
 class HomeDropTest {
@@ -28,7 +30,7 @@ class HomeDropTest {
     private static final Drop DROP =
             Drop.newBuilder().setLayer("bikes").setId(7).setStamp(10 * SECOND).build();
 
-    private final HomeState home = new HomeState(Span.HOMES, RangeMeta.getDefaultInstance());
+    private HomeState home = new HomeState(Span.HOMES, RangeMeta.getDefaultInstance());
 
     HomeDropTest() {
         home.loader().install();
@@ -137,6 +139,21 @@ class HomeDropTest {
         assertThat(step(DropStep.newBuilder().setBackdated(true)).hasCut()).isTrue();
         step(DropStep.Kind.CLEAR);
         assertThat(home.items()).isEqualTo(1);
+    }
+
+    /** The copy that the home was revived from ends at 20 s, and had not heard of the drop. */
+    @ParameterizedTest
+    @CsvSource({"11, 0", "21, 1"})
+    void aBackdatedTrackedDropTakesWhatTheCopyHeldAndNothingLater(int putAt, int left) {
+        home = new HomeState(
+                Span.HOMES, RangeMeta.newBuilder().setMarkWhenLost(20 * SECOND).build());
+        home.loader().install();
+        finish(log(write(1, putAt * SECOND), 5));
+
+        step(DropStep.newBuilder().setTracked(true).setBackdated(true));
+        step(DropStep.Kind.CLEAR);
+
+        assertThat(home.items()).isEqualTo(left);
     }
 
     @Test
