@@ -32,24 +32,26 @@ A kept row must not undo a delete. So it is used only if the item's home lists i
 - The first random test passed without the fix too, since some older copy nearly always had the item. With one range's disks copied last, it found a twin: a range that had moved from the later disks
   to the earlier was on none. The ground of a replica that moves away now stays as a remnant for the retention time. A search for single items leaves those out, since it brought a dropped layer back from one.
 - Rows in the notes' pages would have counted against memory, and refused moves of large items.
+- A replica whose copy was outrun has the notes, but not all their rows. As the newest copy it had 88 of 300 rows that the older disks still kept. `recover` now looks for each row that the leader lacks on all disks in use and all
+  set-aside folders, by its note's version, so it can find no other. Lending the rows before the range is founded was the first plan: all of them would sit on a heap, and few are needed.
+  The test then still listed one item as gone, which looked like a hole in the search. It was the test's own last put, made after the older disks were copied, and was on none.
+  A copy that was neither proven old nor left in use can be overwritten before the search; that takes a second fault beside the restore.
 
-What is left: a replica whose copy was outrun; snapshots that span more than `notes.retention-ms`; an item that moved while its layer was being dropped; and writes
+What is left: snapshots that span more than `notes.retention-ms`; an item that moved while its layer was being dropped; and writes
 after the restore that fill a quarter of the room for notes before `recover` runs.
 
-## Why two cases are still open
+## Why one case is still open
 
 **Snapshots that span more than the retention.** An item moves from A to B. B's disks were copied before that, and A's and the home's are copied at some later time, which no server knows. For the item to be on one of those, A or the home
 must hold it for as long as it lives. If A does, an item leaves a row on every range that it has ever left, which has no bound. If the home does, every item is stored six times and every write goes to the disk twice: another design, not tried.
 Any finite time only moves the limit, and `notes.retention-ms` sets it.
 
-**A replica whose copy was outrun.** It lacks some rows that its peers keep, until those expire. They matter only if it is the best copy. Left to try: send it the rest after it has caught up, or have the other copies lend
-the kept rows that its notes name.
-
 ## Cost
 
-Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, however much that is, and memory none. A copy of a range is larger by as much. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start.
+Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, however much that is, and memory none. A copy of a range is larger by as much. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start. A row that a leader lacks costs `recover` a read of all the ground on every disk.
 
 ## Test
 
 `SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
-excuses an item that is gone after snapshots. What is open has expected failures: `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention` and `aReplicaCatchesUpThoughWritesOutrunACopyWithAllKeptRows`.
+excuses an item that is gone after snapshots. `aReplicaCatchesUpThoughWritesOutrunACopyWithAllKeptRows` and `anyReplicaGivesTheKeptRowsThatTheOthersLack` show the search of other disks, in the simulator.
+What is open has the expected failure `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention`.

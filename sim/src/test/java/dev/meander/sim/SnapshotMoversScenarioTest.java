@@ -310,10 +310,45 @@ class SnapshotMoversScenarioTest {
         catchUp(late.getLast());
         busy.set(false);
 
-        Findings.Items gone = recoverFrom(late.getLast()).gone();
-        KnownIssue.shows(
-                "the lost items",
-                () -> assertThat(gone.count()).as("the lost items").isZero());
+        // That one is put after the other disks were copied, on a part of Paris that the last is still being sent.
+        assertThat(recoverFrom(late.getLast()).gone().first())
+                .isSubsetOf(bike(CRATES).stored());
+        assertThat(everything().keySet())
+                .containsAll(IntStream.range(0, CRATES).mapToObj(Stage::bike).toList());
+    }
+
+    /** No disk of Paris is old. Two are as an outrun copy leaves a replica: they have the notes, and not their rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anyReplicaGivesTheKeptRowsThatTheOthersLack(int whole) {
+        arrange(false);
+        snapshot(early);
+        moveAll();
+        restore();
+        stage.world.runFor(30 * SECONDS);
+        assertThat(late.stream().filter(machine -> !machine.equals(late.get(whole))))
+                .allMatch(machine ->
+                        machine.drive.image.rows(Span.GROUND).keySet().removeIf(row -> KeptRows.isKept(row.name)));
+
+        assertThat(new Operator(stage.cluster).recover().setBack().count()).isEqualTo(BIKES);
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** No home knows of the drop, and the older copies of Paris still keep the rows. */
+    @Test
+    void aDroppedItemDoesNotComeBackFromTheKeptRowOfAnOlderCopy() {
+        arrange(true);
+        snapshot(early);
+        moveAll();
+        stage.world.runFor(2 * SECONDS);
+        snapshot(late.subList(0, 2));
+        stage.client.drop(IntStream.range(0, BIKES).mapToObj(Stage::bike).toList(), () -> {});
+        stage.world.runFor(5 * SECONDS);
+        restore();
+
+        new Operator(stage.cluster).recover();
+
+        assertThat(everything()).isEmpty();
     }
 
     private void sendCratesAway() {

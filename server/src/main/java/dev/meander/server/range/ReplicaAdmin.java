@@ -81,7 +81,7 @@ public final class ReplicaAdmin {
         persistence.read(replica, reader, read -> done.run(), damaged);
     }
 
-    /** For a sealed replica that has been {@link #read}, and a reader that salvages. */
+    /** For rows that stand still, as those of a sealed replica that has been {@link #read}, and a reader that salvages. */
     public void readAgain(Span span, Disk.RowReader reader, Runnable done) {
         disk.read(span, reader, _ -> done.run(), done);
     }

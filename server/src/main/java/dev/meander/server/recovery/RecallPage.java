@@ -12,11 +12,12 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Picks one page of the {@link KeptRows} that are asked for from a range's stored rows. May run on the disk's thread. */
 final class RecallPage implements Disk.RowReader {
-    private final Map<ByteBuffer, ItemName> wanted = new HashMap<>();
+    private final Map<ByteBuffer, ItemName> wanted;
     private final RecoveryReply.Builder page = RecoveryReply.newBuilder();
     private Key last;
     private Key end;
@@ -24,13 +25,20 @@ final class RecallPage implements Disk.RowReader {
     private boolean full;
 
     RecallPage(RecoveryRequest request, Span range, int pageBytes) {
-        for (Place note : request.getRecall().getNotesList()) {
-            ItemName name = ItemName.of(note.getName());
-            wanted.put(ByteBuffer.wrap(KeptRows.rowName(name, note.getVersion())), name);
-        }
+        wanted = byRowName(request.getRecall().getNotesList());
         last = range.start();
         end = range.end();
         room = pageBytes;
+    }
+
+    /** The notes' items, by the names of their kept rows. */
+    static Map<ByteBuffer, ItemName> byRowName(List<Place> notes) {
+        Map<ByteBuffer, ItemName> items = new HashMap<>();
+        for (Place note : notes) {
+            ItemName name = ItemName.of(note.getName());
+            items.put(ByteBuffer.wrap(KeptRows.rowName(name, note.getVersion())), name);
+        }
+        return items;
     }
 
     RecoveryReply.Builder page() {

@@ -95,7 +95,8 @@ public final class RecoveryService {
                     lent.clear();
                     replicas.discardSealed(done);
                 });
-            case SEARCH -> SetAsideSearch.run(request, setAside, this::parse, page -> answer(page, reply));
+            case SEARCH ->
+                SetAsideSearch.run(request, replicas::readAgain, setAside, this::parse, page -> answer(page, reply));
             case BORROW -> ifObeyed(request, reply, () -> borrow(request, reply));
             case DENY -> ifObeyed(request, reply, () -> deny(request.getDeny(), reply));
             case LEND ->

@@ -12,17 +12,21 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
+import dev.meander.server.ground.KeptRows;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.range.Remnants;
 import dev.meander.server.range.SavedState;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,11 +36,19 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Looks for items by name all over one set-aside folder: in its rows, and in the steps that only its log has. */
-final class SetAsideSearch implements Disk.RowReader {
+/** Looks for items by name, and for kept rows, all over one set-aside folder: in its rows, and in the steps that only its log has. */
+public final class SetAsideSearch implements Disk.RowReader {
+    /** In place of a folder. It comes before all of them. */
+    public static final String DISK_IN_USE = ".";
+
     private static final int PAGE_BYTES = 4 << 20;
 
+    interface DiskInUse {
+        void read(Span span, Disk.RowReader reader, Runnable done);
+    }
+
     private final Predicate<ByteString> wanted;
+    private final Map<ByteBuffer, ItemName> kept;
     private final Key from;
     /** The finds at the lowest keys, as the steps that would put them back. */
     private final TreeMap<Key, List<Change>> found = new TreeMap<>();
@@ -44,15 +56,16 @@ final class SetAsideSearch implements Disk.RowReader {
     private Key end;
     private long bytes;
 
-    private SetAsideSearch(Predicate<ByteString> wanted, Key from, Key end) {
+    private SetAsideSearch(Predicate<ByteString> wanted, List<Place> notes, Key from, Key end) {
         this.wanted = wanted;
+        this.kept = RecallPage.byRowName(notes);
         this.from = from;
         this.end = end;
     }
 
     /** The first page of a span that has been rebuilt: the items with these versions or, if none is given, a list of all. */
     static void pageOf(Rebuild copy, Span span, Set<Long> versions, Consumer<RecoveryReply.Builder> done) {
-        SetAsideSearch search = new SetAsideSearch(_ -> true, span.start(), span.end());
+        SetAsideSearch search = new SetAsideSearch(_ -> true, List.of(), span.start(), span.end());
         Disk.RowReader picker = (key, name, value) -> {
             if (GroundRows.isItem(name) && (versions.isEmpty() || versions.contains(Rows.version(value, 0)))) {
                 Change item = GroundRows.arrival(key.cell(), new ItemName(name), value);
@@ -75,25 +88,33 @@ final class SetAsideSearch implements Disk.RowReader {
     /** Gives one page. Folders are taken in order of name, and one that cannot be read is passed over. */
     static void run(
             RecoveryRequest request,
+            DiskInUse disk,
             SetAside setAside,
             Function<Disk.Recovered, SavedState> parse,
             Consumer<RecoveryReply.Builder> done) {
+        RecoveryRequest.Search asked = request.getSearch();
+        Set<ByteString> names = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+        names.addAll(asked.getNamesList());
+        Span rest = new Span(Wire.key(request.getKey()), Span.GROUND.end());
+        SetAsideSearch search = new SetAsideSearch(names::contains, asked.getNotesList(), rest.start(), rest.end());
         setAside.list(listing -> {
             NavigableMap<String, Disk.Recovered> folders = new TreeMap<>(listing.folders());
-            String folder = folders.ceilingKey(request.getSearch().getFolder());
+            String folder = asked.getFolder().equals(DISK_IN_USE) ? DISK_IN_USE : folders.ceilingKey(asked.getFolder());
             if (folder == null) {
                 done.accept(RecoveryReply.newBuilder());
                 return;
             }
-            Set<ByteString> names = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
-            names.addAll(request.getSearch().getNamesList());
-            SetAsideSearch search = new SetAsideSearch(names::contains, Wire.key(request.getKey()), Span.GROUND.end());
-            SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
             Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
+            if (folder.equals(DISK_IN_USE)) {
+                disk.read(rest, search, answer);
+                return;
+            }
+            SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
             // Ground that has moved away is only for keys with no later copy. It may hold what has been dropped since.
-            if (request.getSearch().getNodesList().contains(saved.node().getNode()) && !Remnants.hasMoved(folder)) {
+            if (asked.getNotesCount() > 0
+                    || (asked.getNodesList().contains(saved.node().getNode()) && !Remnants.hasMoved(folder))) {
                 saved.replicas().forEach(search::addLog);
-                setAside.read(folder, new Span(search.from, Span.GROUND.end()), search, answer, _ -> answer.run());
+                setAside.read(folder, rest, search, answer, _ -> answer.run());
             } else {
                 answer.run();
             }
@@ -120,6 +141,8 @@ final class SetAsideSearch implements Disk.RowReader {
     public void row(Key key, byte[] name, byte[] value) {
         if (GroundRows.isItem(name) && wanted.test(UnsafeByteOperations.unsafeWrap(name))) {
             add(GroundRows.arrival(key.cell(), new ItemName(name), value));
+        } else if (KeptRows.isKept(name) && kept.get(ByteBuffer.wrap(name)) instanceof ItemName item) {
+            add(GroundRows.arrival(key.cell(), item, value));
         }
     }
 

@@ -97,6 +97,9 @@ class SetAsideSearchTest {
         List<RecoveryReply> pages = new ArrayList<>();
         SetAsideSearch.run(
                 request.build(),
+                (_, _, _) -> {
+                    throw new AssertionError("only folders are asked for");
+                },
                 folder,
                 contents -> SavedState.read(contents, new Random(1)),
                 page -> pages.add(page.build()));

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -27,6 +28,7 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -163,6 +165,7 @@ final class Reconciler {
                 .map(Suspect::keptRow)
                 .filter(Objects::nonNull)
                 .toList();
+        Map<ByteString, Place> missing = new LinkedHashMap<>(Maps.uniqueIndex(notes, Place::getName));
         return send(
                         Span.GROUND,
                         notes,
@@ -174,8 +177,12 @@ final class Reconciler {
                                                         .addAllNotes(batch)))
                                 .thenApply(page -> {
                                     page.getFoundList().forEach(rescue::add);
+                                    page.getFoundList().forEach(row -> missing.remove(row.getName()));
                                     return page;
                                 }))
+                .thenCompose(_ -> rescue.searchKept(missing.values().stream()
+                        .filter(note -> rescue.covers(note.getName()))
+                        .toList()))
                 .thenApply(_ -> rescue);
     }
 

@@ -7,13 +7,17 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
+import dev.meander.server.recovery.SetAsideSearch;
 import dev.meander.wire.Change;
+import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.RecoveryRequest.Search;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +52,18 @@ final class Rescue {
 
     static CompletableFuture<Rescue> search(Session session, List<ByteString> names, long maxBytes) {
         Rescue rescue = new Rescue(session, maxBytes);
-        return session.each(
-                        session.answering(),
-                        node -> session.inTurn(
-                                Lists.partition(names, NAMES_PER_SEARCH).iterator(),
-                                some -> rescue.search(node, some, "", Key.FIRST)))
+        return rescue.search(
+                        names, some -> Search.newBuilder().addAllNames(some).addAllNodes(rescue.disks))
                 .thenApply(_ -> rescue);
+    }
+
+    /** Reads every disk for the kept rows of these notes. A replica whose copy was outrun has the notes without them. */
+    CompletableFuture<Void> searchKept(List<Place> notes) {
+        return search(
+                notes,
+                some -> Search.newBuilder()
+                        .setFolder(SetAsideSearch.DISK_IN_USE)
+                        .addAllNotes(some));
     }
 
     /** By name: the step that would put back the newest version that any server has set aside. */
@@ -80,18 +90,22 @@ final class Rescue {
         }
     }
 
-    private CompletableFuture<Void> search(long node, List<ByteString> names, String folder, Key from) {
-        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
-                .setKey(Wire.of(from))
-                .setSearch(RecoveryRequest.Search.newBuilder()
-                        .setFolder(folder)
-                        .addAllNames(names)
-                        .addAllNodes(disks));
+    private <T> CompletableFuture<Void> search(List<T> wanted, Function<List<T>, Search.Builder> question) {
+        return session.each(
+                session.answering(),
+                node -> session.inTurn(
+                        Lists.partition(wanted, NAMES_PER_SEARCH).iterator(),
+                        some -> search(node, question.apply(some), Key.FIRST)));
+    }
+
+    private CompletableFuture<Void> search(long node, Search.Builder question, Key from) {
+        RecoveryRequest.Builder request =
+                RecoveryRequest.newBuilder().setKey(Wire.of(from)).setSearch(question);
         return session.ask(node, request).thenCompose(page -> {
             page.getFoundList().forEach(this::add);
             return page.getNextFolder().isEmpty()
                     ? completedFuture(null)
-                    : search(node, names, page.getNextFolder(), Wire.key(page.getNext()));
+                    : search(node, question.setFolder(page.getNextFolder()), Wire.key(page.getNext()));
         });
     }
 }
