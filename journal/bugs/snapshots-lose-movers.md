@@ -48,7 +48,7 @@ Any finite time only moves the limit, and `notes.retention-ms` sets it.
 
 ## Cost
 
-Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, however much that is, and memory none. A copy of a range is larger by as much. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start. A row that a leader lacks costs `recover` a read of all the ground on every disk.
+Cluster version 2. For each move between ranges, each replica writes the old row once more and deletes it later. The disk holds 30 s of those, however much that is, and memory none. A copy of a range is larger by as much. A replica's ground stays on its old disk 30 s longer. Each server asks for a status after its start. A row that a leader lacks costs `recover` a read of its key on every disk, and of all set-aside ground.
 
 ## Test
 

@@ -25,6 +25,7 @@ import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -106,7 +107,13 @@ public final class SetAsideSearch implements Disk.RowReader {
             }
             Runnable answer = () -> done.accept(search.page(folder, folders.higherKey(folder)));
             if (folder.equals(DISK_IN_USE)) {
-                disk.read(rest, search, answer);
+                Iterator<Key> keys = asked.getNotesList().stream()
+                        .map(note -> ItemName.of(note.getName()).groundKey(note.getCell()))
+                        .filter(rest::contains)
+                        .sorted()
+                        .distinct()
+                        .iterator();
+                search.readEach(keys, disk, answer);
                 return;
             }
             SavedState saved = parse.apply(requireNonNull(folders.get(folder)));
@@ -119,6 +126,15 @@ public final class SetAsideSearch implements Disk.RowReader {
                 answer.run();
             }
         });
+    }
+
+    private void readEach(Iterator<Key> keys, DiskInUse disk, Runnable done) {
+        Key key = keys.hasNext() ? keys.next() : end;
+        if (key.isBefore(end)) {
+            disk.read(Span.of(key), this, () -> readEach(keys, disk, done));
+        } else {
+            done.run();
+        }
     }
 
     private void addLog(ReplicaRecord record) {

@@ -57,7 +57,7 @@ final class Rescue {
                 .thenApply(_ -> rescue);
     }
 
-    /** Reads every disk for the kept rows of these notes. A replica whose copy was outrun has the notes without them. */
+    /** Asks every server for the kept rows of these notes. A replica whose copy was outrun has the notes without them. */
     CompletableFuture<Void> searchKept(List<Place> notes) {
         return search(
                 notes,
