@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.MeanderException;
+import dev.meander.geo.Span;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -55,6 +56,27 @@ class PartingScenarioTest {
 
         MeanderException error = errorOnceBack(stage, stage.cluster.machines.getFirst());
         KnownIssue.shows("meander vouch", () -> assertThat(error).isNull());
+    }
+
+    /** Each of the three has two peers to speak for it, and two silent ones. */
+    @Test
+    void aServerThatDiedLongAgoAndHoldsNothingIsNotMissedAfterALossOfPower() {
+        Stage stage = new Stage(1, 5, Map.of("repair.after-ms", "5000"));
+        stage.put(bike(0), PLACE);
+        Machine dead = stage.cluster.machines.getLast();
+        dead.stop(true);
+        stage.cluster.await(
+                "the repairs",
+                300,
+                () -> stage.cluster.ranges(Span.ALL).stream()
+                        .noneMatch(range -> stage.cluster.holders(range).contains(dead)));
+        stage.world.runFor(60 * SECONDS);
+        List<Machine> four = List.copyOf(stage.cluster.running());
+        four.forEach(machine -> machine.stop(true));
+        four.subList(0, 2).forEach(Machine::start);
+
+        MeanderException error = errorOnceBack(stage, four.get(2));
+        KnownIssue.shows("the search", () -> assertThat(error).as("the search").isNull());
     }
 
     /** The control range waits too, so each server tells only what it knows itself. */
