@@ -52,7 +52,7 @@ and etcd. "Seeds" means the simulator's random runs; a rule in `code` after it i
 | etcd#20269: a wiped member returns under its old id | `FaultScenarioTest.aWipedServerCannotHelpToLoseAWrite` |
 | crdb#25173, tikv#14368: a rolled-back disk | `FaultScenarioTest.anOldDiskCannotHelpToLoseAWrite`; seeds: `old-disk`. The limit is in docs/guarantees.md. |
 | etcd#5230, and Jepsen's analysis of NATS 2.12.1: a torn or damaged log | `LogReaderTest.everyWayOfTearingTheLastGroupCutsThatGroupAlone`, `aFlipOfAnySyncedBitIsDamageEvenInTheLastGroup`; `DamageTest.noFlipCutOrLossOfAnyFileGoesUnnoticed` |
-| A retry after a failed fsync proves nothing | `DamageTest.afterAFailedSyncNothingIsAcknowledgedEvenAfterARestart`; `FaultScenarioTest.nothingIsAcknowledgedOnTheStrengthOfAFailedSync` |
+| A retry after a failed fsync proves nothing | `DamageTest.aFailedSyncStopsTheDiskAndIsNoDamage`; `FaultScenarioTest.nothingIsAcknowledgedOnTheStrengthOfAFailedSync` |
 
 ## MicroRaft 0.9
 
