@@ -29,7 +29,9 @@ That left two gaps, closed later:
 - The steps of drops carried no counts, so homes could list items that the ground had erased, or the reverse. Each step now names the disks of all ranges that took the drop's earlier steps, and each reply those of its range.
 - Hearsay was sent once, and was gone if its batch was lost. It now goes with every batch of entries until the follower confirms it. A follower that restarts confirms nothing, and is told again.
 
-It works from cluster version 2. Servers of 0.3.0 neither send nor keep counts, so copies from before the upgrade cannot be told from a loss of power.
+It works from cluster version 2. Servers of 0.3.0 neither send nor keep counts, so at their start, copies from before the upgrade look like a loss of power.
+A reviewing model noted that the rows do differ, as `recover` finds. Running its comparison after every start of all servers would close this case, and hold up each such start by a read of every row. That was not tried.
+`anItemIsAtOnePlaceUnderClusterVersionOne` is the expected failure.
 
 ## Cost
 

@@ -29,7 +29,7 @@ so it cannot refuse in the one case and go on in the other. What is left is to r
 | Unless some server has run since before the loss | That stops the same scripts after any restart, and still misses a survivor that was cut off during the look. |
 | Only if a server is silent and no empty one has taken its address | The narrowest rule that saves every copy which could still return. But a dead machine is the usual reason for a recovery, so those scripts stop there too. |
 
-A look's last line gives the command with `--plan`, which holds in every case.
+So a fix is possible, and we chose those scripts over it. A look's last line gives the command with `--plan`, which holds in every case.
 
 **Cost.** A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
 
