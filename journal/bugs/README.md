@@ -41,6 +41,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
 - [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
+- [A running replica could not answer for a moment after its leader stopped](a-voter-outwaits-a-lease.md)
 - [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
 - [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
@@ -105,7 +106,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
-- [Clocks that were set back can make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
+- [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
 - [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)
 - [An edge of nearly half the globe took in items beyond its end](long-edge-overshoots.md)

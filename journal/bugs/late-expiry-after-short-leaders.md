@@ -1,4 +1,4 @@
-# Clocks that were set back can make items an hour late, not five minutes
+# Clocks that were set back could make items an hour late, not five minutes
 
 ## Found by
 
@@ -14,23 +14,21 @@ The control range logs the time every five minutes, so that a start cannot go ba
 
 ## Fix
 
-This is open. The fix is one line in `Leaps`: log the time whenever the logged one is five minutes old. It was made in 8a9dc0e0, passed its test, and was taken out again.
+`Leaps` logs the time whenever the logged one is five minutes old.
 
-Its entry in a new cluster shifts every simulated run, and four other tests then failed. We had no time to mend their causes, and changed none of them:
+This was first made in 8a9dc0e0 and taken out again. Its entry in a new cluster shifts every simulated run, and four other tests then failed:
 
-| Test | What failed |
-|---|---|
-| `LivenessScenarioTest.writesGoOnWithinASecondAndAHalfOfADeathAndSearchesAllTheWhile`, seed 10 | After a leader's pause, one survivor could not answer for a moment. Not diagnosed, and perhaps a real gap. |
-| `ImportScenarioTest.searchesThatFallBehindWhileRangesAreLoadedAreAnswered` | 90 of 4,000 searches failed. Not diagnosed; it is near [a known issue](searches-refused-after-an-import.md). |
-| `FaultScenarioTest.aQueryAnswersWithEveryServerFrozenButThoseOfItsRange`, seed 2 | The planner moved the range after the test had chosen whom to freeze, so it froze a replica. |
-| `ColdGroundScenarioTest.aDeepPageDoesNotReadWhatWasOnEarlierOnes` | The page fell in a pile. The test expects ties by id, and a limit cuts them by key. Comparing with a longer nearest N passed. |
-
-Even with the fix an item can be five minutes late after a second's outage. Logging more often would shorten that.
+| Test | Cause | What changed |
+|---|---|---|
+| `LivenessScenarioTest.writesGoOnWithinASecondAndAHalfOfADeathAndSearchesAllTheWhile`, seed 10 | [A bug](a-voter-outwaits-a-lease.md) | The system |
+| `ImportScenarioTest.searchesThatFallBehindWhileRangesAreLoadedAreAnswered` | [A bug](searches-refused-after-an-import.md) | The system |
+| `FaultScenarioTest.aQueryAnswersWithEveryServerFrozenButThoseOfItsRange`, seed 2 | The planner moved the range after the test had chosen whom to freeze, so it froze a replica. | The test chooses again until the choice holds at the moment of freezing. |
+| `ColdGroundScenarioTest.aDeepPageDoesNotReadWhatWasOnEarlierOnes` | The page fell in a pile. The test expected ties by id, and a limit cuts them by key. | The page must have the distances of the sorted answer, and exactly the items that a nearest N of ten more adds, in order. |
 
 ## Cost
 
-None.
+One entry more in a new cluster.
 
 ## Test
 
-`OverdueScenarioTest.aStartWithClocksThatAreBehindCostsAtMostFiveMinutes` is expected to fail.
+`OverdueScenarioTest.aStartWithClocksThatAreBehindCostsAtMostFiveMinutes`.

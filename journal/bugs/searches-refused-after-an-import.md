@@ -21,3 +21,15 @@ searches fail as `unavailable`. At three tenths of that price, where each has 2 
 ## Review
 
 A reviewing model did not accept that the servers are simply full: the test prices the bytes of messages, not loading, and fails as `unavailable`. Giving pings and searches priority over loads is left to try.
+
+## A second fix
+
+A shift of the simulated runs made 90 of the first test's searches fail, and 8 of 12 seeds failed too. Two rules of `ReadQueue` still refused reads while the server was loading. A read was excused for only 3 s of its own wait, though
+its client waits longer. And no large answer was begun while pages were behind.
+
+Now neither holds until 3 s after the loading has been caught up with. The queue is still limited to 20,000 reads. Of 100 seeds, 4 still fail: their backlogs of about 5 s
+outlast the excuse. The cost is that a real overload in that time waits until the queue is full or the time is over. The test is `ReadQueueTest.noReadIsRefusedForItsWaitForAsLongAsTheLoadingGoesOn`.
+
+The expected failure now passes with its own seed, and with 6 of 12, so it tries all twelve.
+
+Priority for searches over loads was not tried. The simulator does not price loading, so it could not show a gain. In the runs that we traced, the client's hedges and retries had tripled the requests.

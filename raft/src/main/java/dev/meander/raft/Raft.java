@@ -48,9 +48,11 @@ public final class Raft {
     /**
      * Says when a follower, or the leader, last showed that it is in this term and role. An owner that can tell so
      * without Raft's messages may then skip ticks and spare heartbeats. Nothing's safety rests on it.
+     *
+     * @param beatTicks the longest time between two such signs from a leader that is well
      */
-    public void heard(long replica, int ticksAgo) {
-        roles.heard(replica, ticksAgo);
+    public void heard(long replica, int ticksAgo, int beatTicks) {
+        roles.heard(replica, ticksAgo, beatTicks);
     }
 
     /** Takes back the heartbeat that the last tick made due, unless the follower's place in the log is unknown or a round waits for it. */

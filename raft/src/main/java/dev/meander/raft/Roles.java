@@ -63,12 +63,13 @@ final class Roles {
         }
     }
 
-    void heard(long replica, int ticksAgo) {
+    void heard(long replica, int ticksAgo, int beatTicks) {
         if (leading != null) {
             leading.heard(replica, ticksAgo);
         } else if (replica == leader()) {
-            // A candidate may have lost touch with the leader before this voter did, and its lease is running out.
-            loyalTicks = Math.max(0, electionTicks - 1 - ticksAgo);
+            // A candidate may have last heard the leader a whole beat before this voter did, and its lease is running
+            // out.
+            loyalTicks = Math.max(0, electionTicks - beatTicks - ticksAgo);
             ticksToCampaign = timeoutTicks - ticksAgo;
         }
     }

@@ -66,6 +66,16 @@ class ElectionTest {
     }
 
     @Test
+    void aVoterThatHeardTheLeaderABeatLaterDoesNotHoldUpTheElection() {
+        int beat = 3;
+        group.isolate(1);
+        group.raft(2).heard(1, 2 * ELECTION_TICKS, beat);
+        group.raft(3).heard(1, ELECTION_TICKS - beat - 1, beat);
+        group.tick(1);
+        assertThat(group.leaders()).contains(2L);
+    }
+
+    @Test
     void aReturningReplicaDoesNotDisturbTheLeader() {
         group.isolate(3);
         group.tick(10 * ELECTION_TICKS);

@@ -1,6 +1,7 @@
 package dev.meander.sim;
 
 import static dev.meander.sim.world.World.SECONDS;
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Answer;
@@ -16,6 +17,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -89,18 +91,29 @@ class ColdGroundScenarioTest {
         Search around = Search.circle(centre.lat(), centre.lon(), 100_000).withoutValues();
         int before = ITEMS * 9 / 10;
         List<Hit> all = search(around.sorted()).hits();
-        String cursor = search(around.nearest(before)).next().orElseThrow();
+        // A limit cuts a pile by key, not in the order of a sorted answer.
+        List<Hit> longer = search(around.nearest(before + 10)).hits();
+        Answer earlier = search(around.nearest(before));
+        String cursor = earlier.next().orElseThrow();
         long reads = count("block_reads");
 
         List<Hit> page = search(around.nearest(10).after(cursor)).hits();
 
         assertThat(page)
-                .extracting(hit -> hit.item().id())
+                .extracting(Hit::distanceMeters)
                 .isEqualTo(all.subList(before, before + 10).stream()
-                        .map(hit -> hit.item().id())
+                        .map(Hit::distanceMeters)
                         .toList());
+        List<String> expected = ids(all);
+        expected.retainAll(ids(longer));
+        expected.removeAll(ids(earlier.hits()));
+        assertThat(ids(page)).isEqualTo(expected);
         // Reading all that is nearer takes some 700.
         assertThat(count("block_reads") - reads).isLessThan(250);
+    }
+
+    private static List<String> ids(List<Hit> hits) {
+        return hits.stream().map(hit -> hit.item().id()).collect(toCollection(ArrayList::new));
     }
 
     private Answer search(Search search) {

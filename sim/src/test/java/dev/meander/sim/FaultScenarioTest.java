@@ -43,15 +43,14 @@ class FaultScenarioTest {
         Point place = stage.town.place();
         stage.put(bike(0), place);
         Question question = Question.search(new Area.Circle(place, 0));
-        List<Machine> needed =
-                stage.cluster.ranges(new Span(new Key(place.cell(), 0), new Key(place.cell() + 1, 0))).stream()
-                        .flatMap(range -> stage.cluster.holders(range).stream())
-                        .toList();
-        List<Machine> others = stage.cluster.running().stream()
-                .filter(machine -> !needed.contains(machine))
-                .toList();
-        stage.place(Key.CONTROL, others.subList(0, 3));
-        Result before = stage.client.readNow(question);
+        List<Machine> others;
+        Result before;
+        // The planner may move the range while the control range is moved away from it.
+        do {
+            others = serversWithout(stage, place);
+            stage.place(Key.CONTROL, others.subList(0, 3));
+            before = stage.client.readNow(question);
+        } while (!others.equals(serversWithout(stage, place)));
         List<Runnable> thaws = others.stream().map(Machine::pause).toList();
         for (int second = 0; second < 30; second++) {
             Result frozen = stage.client.readNow(question);
@@ -61,6 +60,16 @@ class FaultScenarioTest {
         }
         thaws.forEach(Runnable::run);
         stage.finish();
+    }
+
+    private static List<Machine> serversWithout(Stage stage, Point place) {
+        List<Machine> needed =
+                stage.cluster.ranges(new Span(new Key(place.cell(), 0), new Key(place.cell() + 1, 0))).stream()
+                        .flatMap(range -> stage.cluster.holders(range).stream())
+                        .toList();
+        return stage.cluster.running().stream()
+                .filter(machine -> !needed.contains(machine))
+                .toList();
     }
 
     @ParameterizedTest

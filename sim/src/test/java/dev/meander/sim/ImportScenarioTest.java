@@ -79,19 +79,24 @@ class ImportScenarioTest {
     /** Loading other ranges takes so much of the processors, for a while, that searches of one that is loaded fall behind. */
     @Test
     void searchesThatFallBehindWhileRangesAreLoadedAreAnswered() {
-        assertThat(failedSearches(15_000)).isZero();
+        assertThat(failedSearches(1, 15_000)).isZero();
     }
 
+    /** They are in about half of the runs. */
     @Test
     void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
-        long failed = failedSearches(100_000);
+        long failed = LongStream.rangeClosed(1, 12)
+                .map(seed -> failedSearches(seed, 100_000))
+                .filter(count -> count > 0)
+                .findFirst()
+                .orElse(0);
         KnownIssue.shows(
                 "failed searches",
                 () -> assertThat(failed).as("failed searches").isZero());
     }
 
-    private static long failedSearches(long byteNanos) {
-        Stage stage = laidOut(1);
+    private static long failedSearches(long seed, long byteNanos) {
+        Stage stage = laidOut(seed);
         for (int batch = 0; batch < BATCHES; batch++) {
             insert(stage, batch);
         }

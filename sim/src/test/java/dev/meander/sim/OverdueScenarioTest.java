@@ -13,7 +13,6 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -55,7 +54,7 @@ class OverdueScenarioTest {
 
         SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
         assertThat(found.error()).isNull();
-        KnownIssue.shows("overdue", () -> assertThat(found.hits()).as("overdue").isEmpty());
+        assertThat(found.hits()).isEmpty();
     }
 
     @ParameterizedTest

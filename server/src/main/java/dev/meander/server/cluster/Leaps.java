@@ -25,18 +25,16 @@ final class Leaps {
     private static final long LEAST_MILLIS = 1000;
 
     /** A start with wall clocks that are behind sets the time back by no more than this. */
-    private static final long RELOG_NANOS = 300 * Timing.SECOND;
+    private static final long RELOG_MILLIS = 300_000;
 
     private final Host host;
     private boolean logging;
-    private long loggedNanos;
 
     /** This leader has settled the lead, or has seen that it holds. */
     private boolean settled;
 
     Leaps(Host host) {
         this.host = host;
-        this.loggedNanos = host.loop().nanos();
     }
 
     /**
@@ -64,7 +62,7 @@ final class Leaps {
             return null;
         }
         settled = true;
-        if (wall.nanos() - loggedNanos > RELOG_NANOS) {
+        if (time.earliest() - logged.getTimeMs() > RELOG_MILLIS) {
             log(logged.toBuilder().setTimeMs(time.earliest()).build(), true);
         }
         return time;
@@ -117,7 +115,6 @@ final class Leaps {
     private void log(ClockLead lead, boolean settles) {
         if (!logging) {
             logging = true;
-            loggedNanos = host.loop().nanos();
             host.propose(Command.newBuilder().setClockLead(lead), applied -> {
                 logging = false;
                 settled |= applied && settles;

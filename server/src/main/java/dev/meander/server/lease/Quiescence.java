@@ -204,7 +204,10 @@ public final class Quiescence {
             if (heardTick != NEVER) {
                 // Raft's own tick adds the one that is left out here.
                 long silence = tick - heardTick - 1 - tie.peer.lateTicks(tick);
-                raft.heard(tie.replica, Math.clamp(silence / stride, 0, 2 * cadence.election()));
+                raft.heard(
+                        tie.replica,
+                        Math.clamp(silence / stride, 0, 2 * cadence.election()),
+                        Math.ceilDiv(cadence.beat(), stride));
             }
         }
         if (tick - raftTick >= stride) {

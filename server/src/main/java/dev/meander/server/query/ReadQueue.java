@@ -149,11 +149,13 @@ public final class ReadQueue {
         }
     }
 
-    /** One large answer costs as much as thousands of small ones, so none is begun while others are behind, or the network is full. */
+    /** One large answer costs as much as thousands of small ones, so none is begun while others are behind, or the network is full. A backlog while {@link #warming} does not count. */
     boolean hasRoomForLargeAnswer(long nowNanos) {
         Lane pages = lanes.get(PAGES);
         return nowNanos - shedNanos > BURST_NANOS
-                && (pages == null || nowNanos - pages.reads.element().queuedNanos() < TARGET_NANOS);
+                && (pages == null
+                        || nowNanos < warmUntilNanos
+                        || nowNanos - pages.reads.element().queuedNanos() < TARGET_NANOS);
     }
 
     Message.Builder refusal(String rule) {
@@ -329,7 +331,7 @@ public final class ReadQueue {
     /** {@code backlogNanos}: for how long the read's queue has not been empty. */
     private void runUnlessLate(Waiting next, long backlogNanos, long nowNanos) {
         boolean overloaded = backlogNanos > BURST_NANOS || nowNanos - lateNanos < BURST_NANOS;
-        boolean warming = nowNanos < warmUntilNanos && nowNanos - next.arrivedNanos() < WARMING_NANOS;
+        boolean warming = nowNanos < warmUntilNanos;
         if (overloaded && !warming && next.laneKey() != PAGES && nowNanos - next.queuedNanos() > TARGET_NANOS) {
             lateNanos = nowNanos;
             next.caller().accept(refusal("this one waited over " + TARGET_NANOS / 1_000_000 + " ms behind others"));

@@ -99,6 +99,17 @@ class ReadQueueTest {
     }
 
     @Test
+    void noReadIsRefusedForItsWaitForAsLongAsTheLoadingGoesOn() {
+        submit(1000);
+        queue.submitPage(read("page", 250), caller);
+        host.now += 4_000_000_000L;
+        queue.warming(host.now);
+        assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
+        host.pass();
+        assertThat(host.refusals).isZero();
+    }
+
+    @Test
     void readsThatWaitedLongForRoomOnTheirLinkGoOnAtOnceAndInOrder() {
         host.writable = false;
         queue.submit(1, read("first", 20), caller);
