@@ -14,7 +14,15 @@ By reading: a split's parts take part in Raft only once a checkpoint holds them.
 
 ## Fix
 
-This is open, and no fix was attempted. The parts could be recovered from the parent's log, and so vote at once. Or the parent could go on renewing the lease for them.
+This is open.
+
+| Weighed | Why not |
+|---|---|
+| The parts vote at once | In a trial in the simulator no search failed. But `SavedState` replays only the logs of ranges that a checkpoint holds, so a restart would forget a part's votes and acknowledged entries. That is by reading: the one loss of power that we tried lost nothing. |
+| Keep those logs, and replay them once the parent has split again | Until then they must outlast checkpoints, keep out snapshots of the part, and be read by `recover`. That is a new format, and a mistake in it loses writes. Not built. |
+| The parent renews the parts' leases | It does not know of a part's later leader, so this needs a new rule of the leases. Writes would still fail. Not built. |
+| Calls wait for the checkpoint | A client gives up on a range after a failover's time, whatever the servers say. |
+| No splits beside slow checkpoints | Ranges on such disks would grow without limit. |
 
 ## Cost
 

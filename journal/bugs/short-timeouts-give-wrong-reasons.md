@@ -12,9 +12,15 @@ looks for the leader. The get had found a write that its home had logged and its
 **No bug: a get that needs a range which is down.** It fails if the range that the item is moving to has no majority, though the home and the old ground are alive. That range is then the item's ground: it may have stored the
 write and shown it to an earlier get, so the old state would be stale. Nor can the home give the new state, whose version changes if that range refuses it as below its floor. Once the item has arrived, the home answers by itself. A range that answers reads and refuses writes is [another matter](full-disks-fail-gets.md).
 
-**Left as it is.** A home needs up to 0.4 s to ask all of a range's replicas before it refuses a write. One that is sent with less time left, as behind another write of its item, ends `outcome_unknown`.
+**Writes that waited behind a refusal.** A home needs up to 0.4 s to ask all of a range's replicas before it refuses a write. The item's next write was then sent with less time than that left, and ended `outcome_unknown`:
+228 of 1,000, from 6 s after the loss. It had been waiting when that refusal was given, so the refusal holds for it if it needs the same ranges. With under a second left it now shares it, unsent (`Writer.refuseWithFollowers`).
 
-**Cost.** None.
+**Open.** A write whose whole timeout is shorter than its home's asking still ends `outcome_unknown`. Neither of these was built:
 
-**Test.** `ShortTimeoutScenarioTest`. Its get failed before, and its writes ended `overloaded` in each of the six cases. What is left is an expected failure there,
-`writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority`: 228 of its 1,000 writes end `outcome_unknown`, from 6 s after the loss.
+- A home could repeat its last verdict at once. It would then refuse writes after the range was back, and its first verdict would take as long.
+- A write could carry its deadline. The home would then refuse ranges that are only changing their leader.
+
+**Cost.** A write with under a second left is not tried, though its range may have returned just then.
+
+**Test.** `ShortTimeoutScenarioTest`. Its get failed before, and its writes ended `overloaded` in each of the six cases.
+`writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority` failed with a timeout of 0.7 s, and is expected to fail with 0.2 s.

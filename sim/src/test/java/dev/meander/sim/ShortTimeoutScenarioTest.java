@@ -55,7 +55,7 @@ class ShortTimeoutScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {700, 10_000})
+    @ValueSource(longs = {200, 700, 1500, 10_000})
     void writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority(long timeoutMillis) {
         Stage stage = new Stage(3, 5, Map.of());
         SimClient client = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(timeoutMillis)));
@@ -81,11 +81,35 @@ class ShortTimeoutScenarioTest {
                 .distinct()
                 .toList();
         Runnable refused = () -> assertThat(codes).containsExactly(ErrorCode.UNAVAILABLE);
-        if (timeoutMillis < 1000) {
+        if (timeoutMillis < 400) {
             KnownIssue.shows("OUTCOME_UNKNOWN", refused::run);
         } else {
             refused.run();
         }
+    }
+
+    @Test
+    void aWriteToSoundGroundDoesNotShareTheRefusalOfTheOneBeforeIt() {
+        Stage stage = new Stage(3, 6, Map.of("merge.after-ms", "600000"));
+        Point down = new Point(48.85, 2.35);
+        Point sound = new Point(-30, -60);
+        stage.split(key(bike(0), down).isBefore(key(bike(0), sound)) ? key(bike(0), sound) : key(bike(0), down));
+        stage.rest();
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(key(bike(0), down), machines.subList(0, 3));
+        stage.place(key(bike(0), sound), machines.subList(3, 6));
+        stage.place(bike(0).stored().homeKey(), machines.subList(3, 6));
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(900)));
+        assertThat(hasty.writeNow(Edit.put(bike(0), sound)).error()).isNull();
+        machines.subList(0, 2).forEach(machine -> machine.stop(false));
+        stage.world.runFor(6 * SECONDS);
+
+        List<Outcome> outcomes = new ArrayList<>();
+        hasty.write(List.of(Edit.put(bike(0), down)), outcomes::addAll);
+        hasty.write(List.of(Edit.put(bike(0), sound)), outcomes::addAll);
+        stage.world.runFor(SECONDS);
+
+        assertThat(outcomes).extracting(Outcome::saved).containsExactly(false, true);
     }
 
     @Test

@@ -93,6 +93,12 @@ final class WriteOrder {
         line.waiting.add(pending);
     }
 
+    /** The write that this released one's outcome will release, if any. */
+    @Nullable
+    PendingWrite behind(PendingWrite pending) {
+        return lines.getOrDefault(pending.write.name, NOBODY).waiting.peek();
+    }
+
     /** Reports the outcome of a released write, unless it has one, and releases the next of its name. */
     void finish(PendingWrite pending, Outcome outcome) {
         if (pending.done) {

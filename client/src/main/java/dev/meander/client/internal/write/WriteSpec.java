@@ -1,6 +1,8 @@
 package dev.meander.client.internal.write;
 
 import com.google.protobuf.ByteString;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Patch;
@@ -64,6 +66,14 @@ public final class WriteSpec {
     /** Whether it fails for want of its item, whatever its conditions. */
     boolean needsItem() {
         return extras.patch != null && !extras.patch.getOrInsert();
+    }
+
+    /** Null for a write that gives its item no new position. */
+    @Nullable
+    Key destination() {
+        return delete || (extras.patch != null && extras.patch.getKeepPosition())
+                ? null
+                : name.groundKey(Geo.cell(lat, lon));
     }
 
     @Override

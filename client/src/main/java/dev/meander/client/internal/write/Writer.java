@@ -8,6 +8,7 @@ import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.LeaderSearch;
 import dev.meander.client.internal.routing.Peer;
+import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Writer implements Lanes.Owner {
     private static final long TICK_NANOS = 25_000_000;
     private static final long PING_POLL_NANOS = 500_000;
+
+    /** A home may take about an election's time to refuse a write for its ground, since it asks every replica. */
+    private static final long REFUSAL_NANOS = 1_000_000_000;
 
     private final Cluster cluster;
     private final ClientOptions options;
@@ -190,11 +194,36 @@ public final class Writer implements Lanes.Owner {
                 // That server may have been cut off, while the others are only changing their leader.
                 resend(pending);
             } else {
-                refuse(pending, Wire.failure(Failure.Code.UNAVAILABLE, pending.refusal));
+                refuseWithFollowers(pending, Wire.failure(Failure.Code.UNAVAILABLE, pending.refusal), now);
             }
         } else if (!isFresh(peer, now) || !sender.offer(peer, pending)) {
             delayed.add(pending);
         }
+    }
+
+    /**
+     * The refusal holds for the writes that have waited behind this one and need the same ranges. Those that have no time
+     * left for one of their own share it, since sending them would leave them in doubt.
+     */
+    private void refuseWithFollowers(PendingWrite refused, Failure failure, long now) {
+        long horizon = now + REFUSAL_NANOS;
+        PendingWrite next = refused.inDoubt ? null : order.behind(refused);
+        refuse(refused, failure);
+        while (next != null && !next.done && next.deadlineNanos <= horizon && needsAllOf(next.write, refused.write)) {
+            PendingWrite after = next.ownDeadlineNanos <= horizon ? order.behind(next) : null;
+            refuse(next.takeLate(horizon), failure);
+            next = after;
+        }
+    }
+
+    /** Of two writes of one item, which have its home and its present ground in common. */
+    private boolean needsAllOf(WriteSpec write, WriteSpec other) {
+        Key wanted = other.destination();
+        Key own = write.destination();
+        Route ground = wanted == null ? null : cluster.map.route(wanted);
+        return (write.extras.ttlMillis() > 0 || other.extras.ttlMillis() == 0)
+                && (wanted == null
+                        || (own != null && ground != null && ground.span().contains(own)));
     }
 
     /** A write in doubt cannot be refused; it goes on trying for a known outcome until its deadline. */
