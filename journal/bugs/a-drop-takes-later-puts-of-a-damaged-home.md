@@ -6,10 +6,12 @@
 
 **Cause.** An unfinished drop takes all that unerased ground holds, unless the item's home has its cut. A home that starts empty has none, and so passed for one that the drop had not reached.
 
-**Fix.** Such a home tells nothing, and gets only the backdated cut, at the drop's stamp.
+**Fix.** At first such a home told nothing, and got only the backdated cut, at the drop's stamp. That was a regression: the drop spared all of its items that had been patched since, 15 of 40 in the simulator.
 
-Founding it with the damaged copy's cuts would be exact for those in the manifest. It would not help where the cut is only in the log, or no copy is left.
+Its damaged copies do tell, since cuts are in the manifest and the log, not in blocks. The survey now lists them. With no cut for the drop the home counts as not reached, as a sound copy would. With one, the items up to it are deleted.
 
-**Cost.** The drop, which is in doubt, spares that home's items if they were written after it began. A repeat takes them.
+Founding the home with those cuts would outlast an interrupted run. But they would lie above its mark, which must stay 0 so that it denies no item.
 
-**Test.** `DamagedHomeScenarioTest`. The cost is an expected failure in `DropScenarioTest.itDoesSoThoughTheLastCopyOfThatHomeIsDamaged`.
+**Cost.** The drop, which is in doubt, still spares what was written since it began if no copy of the home is left, if its cut is only in the damaged copy's log, whose versions depend on the lost rows, or if the run that founded the home was interrupted. A repeat takes those items.
+
+**Test.** `DamagedHomeScenarioTest`, and in `DropScenarioTest` `itDoesSoThoughTheLastCopyOfThatHomeIsDamaged` and `itDoesSoIfThatHomeHasCutSince`. `itDoesSoThoughNoCopyOfThatHomeIsLeft` is an expected failure.

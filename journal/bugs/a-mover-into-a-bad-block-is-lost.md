@@ -46,4 +46,7 @@ What is open is an expected failure in `itDoesSoIfItsHomeRowLagsOrIsInABadBlockT
 
 ## Review
 
-A reviewing model noted that a block with one flipped bit still has the row's bytes. Mending that bit by the block's checksum is left to try.
+A reviewing model noted that a block with one flipped bit still has the row's bytes. Mending that bit by the block's checksum was not tried: it would help with that one kind of damage, and with no lost sector.
+
+For a block whose bytes are gone, no rule on the rows can be right. `theDisksThenHaveTheSameRowsWhicheverOfTheTwoWasDeleted` runs two histories. In one the first item moves and the second is deleted, and in the other the reverse.
+The rows that can be read on both disks are then equal, byte for byte. The ranges' counts of items may say how many rows a block held, but not in general whose.

@@ -30,4 +30,5 @@ which the founding checkpoint commits (`Rebuild`, `StagedRanges`). A drop names 
 **Test.** `RecoverCommandTest.aRangeThatFillsHalfOfTheHeapIsRebuilt`, on real processes.
 
 **What is left.** The rows that other copies lend for a bad block wait in the heap until the range is founded. They come from several lenders in no common order, so a stage cannot take them as they come. Left to try: lend one stretch of keys at a time, as the stage reaches it.
+That was studied and not built. Founding a range may delete a replica that is to lend, so all servers would have to stage all ranges before any is founded, and keep those stages between requests.
 `LargeLoanScenarioTest` is the expected failure.

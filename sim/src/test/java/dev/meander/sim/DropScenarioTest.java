@@ -29,13 +29,16 @@ import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -410,24 +413,117 @@ class DropScenarioTest {
         return new Operator(stage.cluster).recover();
     }
 
-    /** That home starts empty, and cannot tell these items from ones that were put after its cut. */
+    /** That home starts empty, but its damaged copy still tells that it had no cut. */
     @Test
     void itDoesSoThoughTheLastCopyOfThatHomeIsDamaged() {
         Stage stage = withHeldUpDrop();
-        List<Machine> machines = stage.cluster.machines;
         patchAll(stage);
-        passRetention(stage);
-        Stream.of(0, 1, 3, 4, 5).map(machines::get).forEach(machine -> machine.stop(true));
-        machines.get(5).drive.damage(Span.HOMES);
-        machines.get(5).start();
-        loseSteps(stage, _ -> false);
-        new Operator(stage.cluster).recover();
+        recoverWithLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
+        assertEmptied(stage);
+    }
+
+    /** The cuts are above the drop's stamp, and so are the patches that came before them. */
+    @Test
+    void itDoesSoIfThatHomeHasCutSince() {
+        Stage stage = withHeldUpDrop();
+        patchAll(stage);
+        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
+        loseErasures(stage, _ -> true);
+        recoverWithLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
+        assertEmptied(stage);
+    }
+
+    /** Nothing tells these items from ones that were put after that home's cut. */
+    @Test
+    void itDoesSoThoughNoCopyOfThatHomeIsLeft() {
+        Stage stage = withHeldUpDrop();
+        stage.place(Key.FIRST, stage.cluster.machines.subList(0, 3));
+        patchAll(stage);
+        recoverWithLastDisk(stage, Machine::wipe);
         stage.world.runFor(15 * World.SECONDS);
 
         long left = call(stage, client -> client.count("bikes")).join();
         KnownIssue.shows(
                 "bikes that are left",
                 () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
+    /** Both homes lose their majority, and the last disk of the distant one is harmed. */
+    private static void recoverWithLastDisk(Stage stage, Consumer<Machine> harm) {
+        List<Machine> machines = stage.cluster.machines;
+        passRetention(stage);
+        Stream.of(0, 1, 3, 4, 5).map(machines::get).forEach(machine -> machine.stop(true));
+        harm.accept(machines.get(5));
+        machines.get(5).start();
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
+    }
+
+    @Test
+    void aDropErasesARangeThatHasAbsorbedOneWhichItHadNotReached() {
+        Stage stage = withHeldUpDrop();
+        mergeHalfErasedGround(stage, () -> {});
+        withoutPlanner(stage);
+        assertEmptied(stage);
+    }
+
+    /** The drop ends. The ground then goes back to just after the merge, and the distant home to before its patches. */
+    @Test
+    void itsItemsStayAwayIfARecoveryGoesBackToTheMerge() {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        List<DiskImage> copies = new ArrayList<>();
+        mergeHalfErasedGround(stage, () -> {
+            copies.add(machines.get(5).drive.image.copy());
+            patchAll(stage);
+        });
+        copies.add(machines.get(8).drive.image.copy());
+        withoutPlanner(stage);
+        assertEmptied(stage);
+
+        List<Machine> lost = machines.subList(3, 9);
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        machines.get(5).restore(copies.getFirst());
+        machines.get(8).restore(copies.getLast());
+        lost.forEach(Machine::start);
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
+
+        assertEmptied(stage);
+    }
+
+    /** The ground moves to three new servers. Only its first range, which has no bikes, erases the drop, and then absorbs the other. */
+    private static void mergeHalfErasedGround(Stage stage, Runnable beforeTheCut) {
+        Key border = new Key(1, 0);
+        stage.cluster.startServers(3);
+        stage.world.runFor(5 * World.SECONDS);
+        stage.place(Key.FIRST, stage.cluster.machines.subList(6, 9));
+        stage.split(border);
+        stage.world.runFor(2 * World.SECONDS);
+        beforeTheCut.run();
+        loseErasures(stage, border::equals);
+        stage.world.runFor(5 * World.SECONDS);
+        loseErasures(stage, _ -> true);
+        long left = stage.cluster.rangeOf(Key.FIRST).getId();
+        long right = stage.cluster.rangeOf(border).getId();
+        assertThat(left).isNotEqualTo(right);
+        stage.cluster.await("a merge", 30, () -> {
+            stage.cluster.order(Order.newBuilder().setRange(left).setMerge(right));
+            return stage.cluster.rangeOf(border).getId() == left;
+        });
+        stage.world.runFor(2 * World.SECONDS);
+        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
+                .anyMatch(hit -> hit.item().layer().equals("bikes"));
+    }
+
+    /** The network loses those for ground that begins at these keys, and the planner's orders. */
+    private static void loseErasures(Stage stage, Predicate<Key> from) {
+        stage.cluster.network.setCensor(message -> message.getControl().hasOrders()
+                        || (message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE
+                                && from.test(Wire.key(message.getDropStep().getKey())))
+                ? Message.getDefaultInstance()
+                : message);
     }
 
     private static void reviveBothHomesAfterUnseenPatches(Stage stage) {

@@ -28,7 +28,6 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
@@ -175,8 +174,10 @@ class RecoveryFaultsScenarioTest {
         assertThatThrownBy(run::await).hasMessageContaining("no longer what plan");
     }
 
-    @Test
-    void aRebuildMayTakeOverHalfAMinute() {
+    /** If its link breaks, the request comes again while the first is under way. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRebuildMayTakeOverHalfAMinute(boolean linkBreaks) {
         replaceDisks(n1, n2);
         Operator.Run run = operator.begin(true);
         long usualNanos = n3.drive.readNanos;
@@ -185,12 +186,52 @@ class RecoveryFaultsScenarioTest {
             if (message.getRecovery().getRevive().hasSource() && slowed.add(n3)) {
                 n3.drive.readNanos = 25 * SECONDS;
                 world.after(45 * SECONDS, () -> n3.drive.readNanos = usualNanos);
+                if (linkBreaks) {
+                    world.after(SECONDS, () -> cluster.network.resetLinks(1));
+                }
             }
         });
 
         Throwable failure = catchThrowable(run::await);
 
-        KnownIssue.shows("no longer here", () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** Its first read takes 25 s, and so does that of each page. */
+    @Test
+    void aRebuildMayTakeLongerThanTwoCallsWait() {
+        for (int number = 0; number < 60; number++) {
+            assertThat(client.writeNow(new Edit(Stage.bike(number), PARIS, 100_000, Change.Condition.NONE))
+                            .error())
+                    .isNull();
+        }
+        world.runFor(10 * SECONDS);
+        replaceDisks(n1, n2);
+        Operator.Run run = operator.begin(true);
+        cluster.network.tap((_, _, message) -> {
+            if (message.getRecovery().hasRevive()) {
+                Span span = Wire.span(message.getRecovery().getRevive().getRanges(0));
+                n3.drive.readNanos = Span.GROUND.overlaps(span) ? 25 * SECONDS : 0;
+            }
+        });
+
+        run.await();
+
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
+    void aRebuildThatHangsStopsTheRun() {
+        replaceDisks(n1, n2);
+        Operator.Run run = operator.begin(true);
+        cluster.network.tap((_, _, message) -> {
+            if (message.getRecovery().getRevive().hasSource()) {
+                n3.drive.readNanos = 3600 * SECONDS;
+            }
+        });
+
+        assertThatThrownBy(run::await).hasMessageContaining("no reply in time");
     }
 
     private List<Machine> addTwoFullServers() {

@@ -22,6 +22,7 @@ import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -278,6 +279,33 @@ class SoundCopyScenarioTest {
             KnownIssue.shows(
                     "items left", () -> assertThat(left).as("items left").containsExactly("b0"));
         }
+    }
+
+    /** So no recovery can keep the one item and leave the other deleted. */
+    @Test
+    void theDisksThenHaveTheSameRowsWhicheverOfTheTwoWasDeleted() {
+        List<String> rows = readableRowsAfterMoving(0);
+
+        assertThat(rows).isNotEmpty().isEqualTo(new SoundCopyScenarioTest().readableRowsAfterMoving(1));
+    }
+
+    private List<String> readableRowsAfterMoving(int mover) {
+        Stream.of(0, 1, 2).forEach(number -> write(put(number, "first")));
+        stage.world.runFor(45 * SECONDS);
+        sound.stop(true);
+        write(Write.patch("bikes", "b" + mover).at(ROME.lat(), ROME.lon()));
+        write(Write.delete("bikes", "b" + (1 - mover)));
+        stage.world.runFor(90 * SECONDS);
+        stopAll(false);
+        Stream.of(0, 1).map(Stage::bike).forEach(name -> {
+            damaged.drive.damage(Span.of(Stage.key(name, ROME)));
+            damaged.drive.damage(Span.of(name.stored().homeKey()));
+        });
+        HexFormat hex = HexFormat.of();
+        return Stream.of(damaged, sound)
+                .flatMap(machine -> machine.drive.image.rows(Span.ALL).entrySet().stream())
+                .map(row -> row.getKey().key + hex.formatHex(row.getKey().name) + hex.formatHex(row.getValue()))
+                .toList();
     }
 
     /** The best copy has the item by name, but only in a row that the block had hidden. */

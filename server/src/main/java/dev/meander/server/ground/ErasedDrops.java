@@ -1,7 +1,8 @@
 package dev.meander.server.ground;
 
+import static dev.meander.server.range.Erasures.reaches;
+
 import dev.meander.wire.Cut;
-import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.RangeMeta;
 import java.util.ArrayList;
@@ -23,12 +24,6 @@ public final class ErasedDrops {
         meta.getErasedList().forEach(this::add);
     }
 
-    /** Whether the range, or else the copy that it has just been revived from, has erased neither this drop nor a later one of its layer. */
-    public static boolean lacks(RangeMeta meta, boolean revived, Drop drop) {
-        return drop.getStamp() > (revived ? meta.getErasedDropWhenLost() : meta.getErasedDrop())
-                && meta.getErasedList().stream().map(Cut::getDrop).noneMatch(each -> reaches(each, drop));
-    }
-
     void add(DropStep step) {
         if (step.getTracked()) {
             add(Cut.newBuilder()
@@ -43,6 +38,7 @@ public final class ErasedDrops {
     }
 
     private void add(Cut erased) {
+        latest.removeIf(each -> each.getUnerasedCount() > 0 && each.getDrop().equals(erased.getDrop()));
         if (latest.stream().anyMatch(each -> reaches(each.getDrop(), erased.getDrop()))) {
             return;
         }
@@ -52,9 +48,5 @@ public final class ErasedDrops {
         if (latest.size() > MAX_LAYERS) {
             others = Math.max(others, latest.removeFirst().getDrop().getStamp());
         }
-    }
-
-    private static boolean reaches(Drop one, Drop other) {
-        return one.getLayer().equals(other.getLayer()) && one.getStamp() >= other.getStamp();
     }
 }

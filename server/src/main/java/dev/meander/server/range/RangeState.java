@@ -84,15 +84,14 @@ public interface RangeState {
     }
 
     /** That of the ground range which two neighbours merge into. */
-    static RangeMeta merged(RangeMeta left, RangeMeta right) {
+    static RangeMeta merged(RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys) {
         return RangeMeta.newBuilder()
                 .setItems(left.getItems() + right.getItems())
                 .setBytes(left.getBytes() + right.getBytes())
                 .setMark(Math.max(left.getMark(), right.getMark()))
                 .setForgotten(Math.min(left.getForgotten(), right.getForgotten()))
                 .setFloor(Math.max(left.getFloor(), right.getFloor()))
-                .addAllErased(left.getErasedList())
-                .addAllErased(right.getErasedList())
+                .addAllErased(Erasures.merged(left, leftKeys, right, rightKeys))
                 .setErasedDrop(Math.max(left.getErasedDrop(), right.getErasedDrop()))
                 .build();
     }

@@ -55,16 +55,18 @@ final class LeaderRequests {
     private final Services services;
     private final Host host;
     private final ReplicaAdmin replicas;
+    private final ReadCount reads;
 
     private record Claim(long run, long ticket) {}
 
     /** A claim ends with the term of the leader that took it. */
     private final Map<Leadership, Claim> claims = new WeakHashMap<>();
 
-    LeaderRequests(Services services, Host host, ReplicaAdmin replicas) {
+    LeaderRequests(Services services, Host host, ReplicaAdmin replicas, ReadCount reads) {
         this.services = services;
         this.host = host;
         this.replicas = replicas;
+        this.reads = reads;
     }
 
     void handle(RecoveryRequest request, Consumer<Message.Builder> reply) {
@@ -157,7 +159,11 @@ final class LeaderRequests {
 
         private void read(Disk.RowReader rows, Supplier<RecoveryReply.Builder> page) {
             RangeHint hint = replica.hint();
-            replicas.read(replica, rows, () -> RecoveryService.answer(page.get().setRange(hint), reply), this::later);
+            replicas.read(
+                    replica,
+                    reads.counting(rows),
+                    () -> RecoveryService.answer(page.get().setRange(hint), reply),
+                    this::later);
         }
 
         void step() {

@@ -52,9 +52,13 @@ final class Rebuild {
     private final List<Span> wanted;
     private final Set<ByteString> named;
     private final boolean drops;
+
+    /** The version of a home's cut depends on the writes before it, so each page needs the whole tail. */
+    private final boolean dropsInHome;
+
     private final SpanSet badBlocks = new SpanSet();
 
-    /** What the first read has taken: before the tail if that drops a layer, and otherwise after it. */
+    /** What the first read has taken: before the tail with {@link #dropsInHome}, and otherwise after it. */
     private final RowTable held = new RowTable();
 
     /** After the tail, as the held rows alone leave them. */
@@ -85,6 +89,7 @@ final class Rebuild {
                 .build();
         this.named = tail.names();
         this.drops = tail.commands().stream().anyMatch(Command::hasDrop);
+        this.dropsInHome = drops && Span.HOMES.overlaps(Wire.span(copy.getRange()));
         records.forEach(record -> record.getMeta().getPendingList().forEach(change -> named.add(change.getName())));
     }
 
@@ -98,7 +103,7 @@ final class Rebuild {
             return;
         }
         load(records.iterator(), () -> {
-            metas = replayOn(drops ? held.copyOf(Span.ALL) : held);
+            metas = replayOn(dropsInHome ? held.copyOf(Span.ALL) : held).run(tail, wanted);
             opened.accept(this);
         });
     }
@@ -194,8 +199,8 @@ final class Rebuild {
         shelf.read(record, lent.mergedInto(first, span), read, failed);
     }
 
-    private List<RangeMeta> replayOn(RowTable rows) {
-        return new TailReplay(factory, records, badBlocks.spans(), lent, rows).run(tail, wanted);
+    private TailReplay replayOn(RowTable rows) {
+        return new TailReplay(factory, records, badBlocks.spans(), lent, rows);
     }
 
     private static boolean isKept(Key key, byte[] name) {
@@ -262,14 +267,25 @@ final class Rebuild {
         }
 
         RowTable rebuilt(Span span) {
-            held.copyOf(drops ? Span.ALL : span).passAll(rows::putRow);
-            if (drops) {
-                // A drop names no rows, so each page must go through it.
+            // A drop names no rows, so each page must go through it.
+            if (dropsInHome) {
+                held.copyOf(Span.ALL).passAll(rows::putRow);
                 Streams.forEachPair(
                         metas.getFirst().getCutsList().stream(),
-                        replayOn(rows).getFirst().getCutsList().stream(),
+                        replayOn(rows).run(tail, wanted).getFirst().getCutsList().stream(),
                         (without, with) ->
                                 cleared.add(with.getDrop().getId(), (int) (with.getDeleted() - without.getDeleted())));
+            } else {
+                if (drops) {
+                    replayOn(rows).runDrops(tail);
+                    // A split or a merge may have saved pages of no notes.
+                    rows.copyOf(span).passAll((key, name, _) -> {
+                        if (!GroundRows.isItem(name)) {
+                            rows.deleteRow(key, name);
+                        }
+                    });
+                }
+                held.copyOf(span).passAll(rows::putRow);
             }
             RowTable page = new RowTable();
             rows.copyOf(span).passAll((key, name, value) -> {

@@ -48,6 +48,8 @@ public final class RecoveryService {
     private final LeaderRequests leaders;
     private final Fences fences;
     private final LentRows lent = new LentRows();
+    private final ReadCount reads = new ReadCount();
+    private final Repeats revivals = new Repeats();
     /** From the first request to the first fence: negative, and unlike that of any other start, whose fences are thus refused. */
     private long run;
 
@@ -56,9 +58,9 @@ public final class RecoveryService {
         this.host = host;
         this.replicas = replicas;
         this.setAside = new WithRemnants(setAside, replicas.remnants(), this::parse);
-        this.surveyor = new Surveyor(services, host, replicas, this.setAside);
+        this.surveyor = new Surveyor(services, host, replicas, this.setAside, reads);
         this.fences = new Fences(services, replicas);
-        this.leaders = new LeaderRequests(services, host, replicas);
+        this.leaders = new LeaderRequests(services, host, replicas, reads);
     }
 
     public void handle(RecoveryRequest request, Consumer<Message.Builder> reply) {
@@ -88,7 +90,7 @@ public final class RecoveryService {
                     reply.accept(takenOver());
                 }
             }
-            case REVIVE -> ifObeyed(request, reply, () -> revive(request, reply, done));
+            case REVIVE -> ifObeyed(request, reply, () -> revivals.once(request, reply, all -> revive(request, all)));
             case DISCARD ->
                 ifObeyed(request, reply, () -> {
                     request.getDiscard().getRevivedList().forEach(services.map()::learn);
@@ -160,7 +162,8 @@ public final class RecoveryService {
         replicas.whenSaved(saved);
     }
 
-    private void revive(RecoveryRequest request, Consumer<Message.Builder> reply, Runnable saved) {
+    private void revive(RecoveryRequest request, Consumer<Message.Builder> reply) {
+        Runnable saved = () -> answer(RecoveryReply.newBuilder(), reply);
         RecoveryRequest.Revive revive = request.getRevive();
         List<RangeDescriptor> ranges = revive.getRangesList();
         if (areFounded(ranges)) {
@@ -201,9 +204,6 @@ public final class RecoveryService {
         List<RangeDescriptor> ranges = revive.getRangesList();
         if (request.getRun() != run) {
             reply.accept(takenOver());
-        } else if (areFounded(ranges)) {
-            // The request came twice, since the first took long.
-            replicas.whenSaved(saved);
         } else if (replicas.found(ranges, firstMetas(revive, metas), rows, saved)) {
             LOG.warn(
                     "a recovery founds ranges {} from {}",
@@ -266,7 +266,7 @@ public final class RecoveryService {
                     || (source.getFolder().isEmpty() && !replicas.isSealed(requireNonNull(replicas.get(range))))) {
                 failed.accept("the copy of range " + range + " is gone, or is not sealed");
             } else {
-                opened.accept(shelf, copy);
+                opened.accept(reads.counting(shelf), copy);
             }
         });
     }

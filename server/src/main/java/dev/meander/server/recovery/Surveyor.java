@@ -17,6 +17,8 @@ import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.SavedState;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Copy;
+import dev.meander.wire.Cut;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Answers a survey: which copies this server can read, and which ranges it leads. */
 final class Surveyor {
@@ -35,12 +38,14 @@ final class Surveyor {
     private final Host host;
     private final ReplicaAdmin replicas;
     private final SetAside setAside;
+    private final ReadCount reads;
 
-    Surveyor(Services services, Host host, ReplicaAdmin replicas, SetAside setAside) {
+    Surveyor(Services services, Host host, ReplicaAdmin replicas, SetAside setAside, ReadCount reads) {
         this.services = services;
         this.host = host;
         this.replicas = replicas;
         this.setAside = setAside;
+        this.reads = reads;
     }
 
     /** A copy, and where to read it. */
@@ -85,6 +90,7 @@ final class Surveyor {
                     Iterables.concat(List.of(found.record), tail.absorbed()).iterator(),
                     () -> {
                         if (found.copy.getDamagedCount() > 0) {
+                            found.copy.addAllCuts(cutsOf(found.record, tail));
                             found.copy.addAllPatches(tail.patches());
                         }
                         survey.addCopies(found.copy);
@@ -99,8 +105,17 @@ final class Surveyor {
         done.accept(survey);
     }
 
+    /** Those that its log may make have no version. */
+    private static List<Cut> cutsOf(ReplicaRecord record, Tail tail) {
+        Stream<Cut> logged = tail.commands().stream()
+                .filter(command -> command.hasDrop() && command.getDrop().getKind() == DropStep.Kind.CUT)
+                .map(command ->
+                        Cut.newBuilder().setDrop(command.getDrop().getDrop()).build());
+        return Stream.concat(record.getMeta().getCutsList().stream(), logged).toList();
+    }
+
     /** @param records the copy's own, and those that its log absorbs */
-    private static void check(Found found, Iterator<ReplicaRecord> records, Runnable done, Consumer<String> failed) {
+    private void check(Found found, Iterator<ReplicaRecord> records, Runnable done, Consumer<String> failed) {
         if (!records.hasNext()) {
             done.run();
             return;
@@ -119,7 +134,7 @@ final class Surveyor {
                 found.copy.addDamaged(Wire.of(keys));
             }
         };
-        found.shelf.read(records.next(), checker, () -> check(found, records, done, failed), failed);
+        reads.counting(found.shelf).read(records.next(), checker, () -> check(found, records, done, failed), failed);
     }
 
     /**
@@ -165,6 +180,7 @@ final class Surveyor {
                 .setDisk(host.diskState())
                 .setLook(replicas.remnants().look())
                 .setWaitsForRoom(replicas.waitsForRoom())
+                .setReads(reads.get())
                 .setBelowReserve(!replicas.hasRoom())
                 .setNewestVersion(services.version().known.newest())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))

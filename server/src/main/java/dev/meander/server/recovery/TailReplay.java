@@ -49,13 +49,16 @@ final class TailReplay {
         }
     }
 
+    /** In place of {@link #run}, for items of the ground that the tail does not name. It needs no notes. */
+    void runDrops(Tail tail) {
+        tail.commands().stream()
+                .filter(command -> command.hasDrop() || command.hasSplit() || command.hasMerge())
+                .forEach(this::apply);
+    }
+
     /** Gives the metas of the wanted spans. Their counts of items mean nothing. */
     List<RangeMeta> run(Tail tail, List<Span> wanted) {
-        for (Command command : tail.commands()) {
-            Changes changes = new Changes();
-            apply(command, changes);
-            changes.replay(rows);
-        }
+        tail.commands().forEach(this::apply);
         states.values().forEach(replay::noteDoubts);
         Changes changes = new Changes();
         for (Span span : wanted) {
@@ -69,7 +72,8 @@ final class TailReplay {
         return wanted.stream().map(span -> at(span.start()).meta()).toList();
     }
 
-    private void apply(Command command, Changes changes) {
+    private void apply(Command command) {
+        Changes changes = new Changes();
         Key start = states.firstKey();
         if (command.hasSplit()) {
             command.getSplit()
@@ -77,11 +81,15 @@ final class TailReplay {
                     .forEach(part -> cut(Wire.span(part).start(), changes));
         } else if (command.hasMerge()) {
             RangeState left = at(start);
-            RangeState right = requireNonNull(states.remove(states.higherKey(start)));
+            Key border = requireNonNull(states.higherKey(start));
+            RangeState right = requireNonNull(states.remove(border));
             left.save(changes);
             right.save(changes);
-            RangeState merged =
-                    factory.create(Wire.span(command.getMerge()), RangeState.merged(left.meta(), right.meta()));
+            Span span = Wire.span(command.getMerge());
+            RangeState merged = factory.create(
+                    span,
+                    RangeState.merged(
+                            left.meta(), new Span(start, border), right.meta(), new Span(border, span.end())));
             merged.takeOver(left, right);
             states.put(start, merged);
         } else if (command.hasSteps() && at(start) instanceof GroundState ground) {
@@ -89,6 +97,7 @@ final class TailReplay {
         } else {
             at(start).apply(command, changes);
         }
+        changes.replay(rows);
     }
 
     private void cut(Key key, Changes changes) {

@@ -92,7 +92,8 @@ class PagesTest {
     @ValueSource(ints = {0, 7})
     void aChangeStaysDirtyThroughAMerge(int place) {
         cold.checkpoint();
-        GroundState right = (GroundState) cold.state.splitOff(new Key(Math.max(cell(0), cell(7)), 0), new Changes());
+        Key border = new Key(Math.max(cell(0), cell(7)), 0);
+        GroundState right = (GroundState) cold.state.splitOff(border, new Changes());
         Change step = Change.newBuilder()
                 .setName(name(0).toWire())
                 .setVersion(1)
@@ -110,7 +111,11 @@ class PagesTest {
                     next);
         }
         GroundState merged = new GroundState(
-                Span.GROUND, RangeState.merged(cold.state.meta(), right.meta()), new Counters(), new Departures(0));
+                Span.GROUND,
+                RangeState.merged(
+                        cold.state.meta(), new Span(Key.FIRST, border), right.meta(), new Span(border, Key.FIRST_HOME)),
+                new Counters(),
+                new Departures(0));
         merged.takeOver(cold.state, right);
 
         assertThat(merged.shed(Integer.MAX_VALUE, new Shortage(cold.durable, true, false, 1000, LATER)))

@@ -64,7 +64,7 @@ final class Reconciler {
 
     private long highestVersion;
 
-    private final UnfinishedDrops drops = new UnfinishedDrops();
+    private final UnfinishedDrops drops;
 
     /**
      * @param revived the keys whose ranges may have gone back in time
@@ -75,6 +75,7 @@ final class Reconciler {
             Session session,
             SpanSet revived,
             SpanSet badBlocks,
+            UnfinishedDrops drops,
             long items,
             long passBytes,
             Consumer<String> progress) {
@@ -82,6 +83,7 @@ final class Reconciler {
         this.claims = new Claims(session);
         this.revived = revived;
         this.badBlocks = badBlocks;
+        this.drops = drops;
         this.passBytes = passBytes;
         this.progress = progress;
         this.width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), items * ITEM_BYTES / passBytes + 1);

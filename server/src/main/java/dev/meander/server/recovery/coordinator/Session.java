@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +40,16 @@ final class Session {
     static final long DISK_NANOS = 300 * SECOND;
 
     private static final long RETRY_NANOS = SECOND / 20;
-    /** Long enough to read or write the largest range. */
+    /** For a call that uses the disk. */
     private static final long CALL_NANOS = 30 * SECOND;
     /** The run gives up when no range's leader has done anything for it in this time. */
     private static final long STUCK_NANOS = 60 * SECOND;
 
     /** A call that takes longer may be waiting for room on a disk. */
     private static final long SLOW_NANOS = 5 * SECOND;
+
+    /** For a call that its {@link Watch} times. */
+    private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
 
     private static final int PARALLEL_CALLS = 8;
 
@@ -106,42 +108,77 @@ final class Session {
         return found;
     }
 
-    /** Gives the reply, which may be a failure. Fails only if the call is slow, and its server's disk is too full to go on. */
+    /**
+     * Gives the reply, which may be a failure. Fails only if the call is slow, and its server's disk is too full to go on.
+     * A long timeout begins anew whenever the server has read more rows for a recovery.
+     */
     CompletableFuture<Message> call(String address, Message.Builder request, long timeoutNanos) {
         CompletableFuture<Message> reply = new CompletableFuture<>();
-        calls.call(address, request, timeoutNanos, message -> {
+        boolean watched = timeoutNanos > SLOW_NANOS;
+        calls.call(address, request, watched ? NEVER_NANOS : timeoutNanos, message -> {
             clock = Math.max(clock, message.getClock());
             reply.complete(message);
         });
-        if (timeoutNanos > SLOW_NANOS) {
-            // The timer must not keep the reply, which may be a large page.
-            AtomicReference<@Nullable CompletableFuture<Message>> open = new AtomicReference<>(reply);
-            var _ = reply.whenComplete((_, _) -> open.set(null));
-            watchForRoom(address, open);
+        if (watched) {
+            Watch watch = new Watch(address, timeoutNanos, reply);
+            var _ = reply.whenComplete((_, _) -> watch.awaited = null);
+            watch.goOn();
         }
         return reply;
     }
 
-    private void watchForRoom(String address, AtomicReference<@Nullable CompletableFuture<Message>> open) {
-        var _ = sleep(SLOW_NANOS).thenRun(() -> {
-            CompletableFuture<Message> awaited = open.get();
+    /** Asks the server of a slow call how it is getting on, and ends the call if it is not. */
+    private final class Watch {
+        private final String address;
+        private final long timeoutNanos;
+
+        /** Null once it is complete: the timer must not keep the reply, which may be a large page. */
+        private @Nullable CompletableFuture<Message> awaited;
+
+        private long reads;
+        private long sinceNanos = loop.nanos();
+
+        Watch(String address, long timeoutNanos, CompletableFuture<Message> awaited) {
+            this.address = address;
+            this.timeoutNanos = timeoutNanos;
+            this.awaited = awaited;
+        }
+
+        void goOn() {
+            loop.schedule(SLOW_NANOS, () -> {
+                if (awaited != null) {
+                    RecoveryRequest.Builder request =
+                            RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.getDefaultInstance());
+                    calls.call(
+                            address,
+                            message(request),
+                            SLOW_NANOS,
+                            reply -> judge(reply.getRecoveryReply().getSurvey()));
+                }
+            });
+        }
+
+        /** The survey is empty if the server has not answered. */
+        private void judge(RecoveryReply.Survey survey) {
             if (awaited == null) {
                 return;
             }
-            RecoveryRequest.Builder request =
-                    RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.getDefaultInstance());
-            calls.call(address, message(request), SLOW_NANOS, reply -> {
-                RecoveryReply.Survey survey = reply.getRecoveryReply().getSurvey();
-                if (survey.getWaitsForRoom()) {
-                    awaited.completeExceptionally(new RecoveryException(
-                            Failure.Code.UNAVAILABLE,
-                            "the disk of " + survey.getSelf().getName()
-                                    + " is too full for it to take part. Free some space there, and run this again"));
-                } else {
-                    watchForRoom(address, open);
-                }
-            });
-        });
+            if (survey.getReads() > reads) {
+                reads = survey.getReads();
+                sinceNanos = loop.nanos();
+            }
+            if (survey.getWaitsForRoom()) {
+                awaited.completeExceptionally(new RecoveryException(
+                        Failure.Code.UNAVAILABLE,
+                        "the disk of " + survey.getSelf().getName()
+                                + " is too full for it to take part. Free some space there, and run this again"));
+            } else if (loop.nanos() - sinceNanos >= timeoutNanos) {
+                awaited.complete(Wire.failed(Failure.Code.IN_DOUBT, address + ": no reply in time")
+                        .build());
+            } else {
+                goOn();
+            }
+        }
     }
 
     CompletableFuture<Message> call(long node, Message.Builder request, long timeoutNanos) {
@@ -204,7 +241,7 @@ final class Session {
             long beganNanos,
             int attempt) {
         long node = candidate(key, attempt);
-        return call(node, message(request), request.hasScan() ? CALL_NANOS : 5 * SECOND)
+        return call(node, message(request), request.hasScan() || request.hasRecall() ? CALL_NANOS : 5 * SECOND)
                 .thenCompose(reply -> {
                     if (!reply.hasFailure()) {
                         progressNanos = loop.nanos();

@@ -4,11 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
-import dev.meander.server.ground.ErasedDrops;
+import dev.meander.protocol.Wire;
 import dev.meander.server.home.LayerCuts;
+import dev.meander.server.range.Erasures;
+import dev.meander.wire.Copy;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
@@ -34,6 +37,7 @@ import java.util.stream.Stream;
  * that is lost, so it may take only what was surely written before its end.
  */
 final class UnfinishedDrops {
+    private final List<Copy> damagedHomes;
     private final RangeMetas ranges = new RangeMetas();
     private final Set<Drop> underWay = new LinkedHashSet<>();
 
@@ -53,6 +57,11 @@ final class UnfinishedDrops {
      * @param unseen those that its copy had surely not cut for
      */
     private record Missed(long upTo, List<Drop> unseen) {}
+
+    /** @param damagedHomes what is left of the homes that this run has founded empty */
+    UnfinishedDrops(List<Copy> damagedHomes) {
+        this.damagedHomes = damagedHomes;
+    }
 
     /** Every home must be held. Also tells the revived ones of the restores that they have missed. */
     CompletableFuture<Void> ask(Session session) {
@@ -123,16 +132,34 @@ final class UnfinishedDrops {
             ItemName name = ItemName.of(each.getName());
             RecoveryReply home = ranges.at(name.homeKey());
             Missed drops = missedBy(home, name.layer());
+            long upTo = Math.max(drops.upTo, cutWhenDamaged(name));
             // What lies above the floor was not in the copy: an interrupted run has put it there.
             boolean inCopy = each.getKind() == Evidence.Kind.ITEM && (!revived || each.getVersion() <= page.getMark());
             if (inCopy && escapes(name, each.getCell(), home, drops.unseen, revived)) {
                 deletions.add(deletion(each, each.getVersion()));
-            } else if (drops.upTo != 0 && (each.getVersion() <= drops.upTo || each.getKind() == Evidence.Kind.HOME)) {
+            } else if (upTo != 0 && (each.getVersion() <= upTo || each.getKind() == Evidence.Kind.HOME)) {
                 // An item that was put again must not be set back to before the drop.
-                deletions.add(deletion(each, drops.upTo));
+                deletions.add(deletion(each, upTo));
             }
         }
         return deletions;
+    }
+
+    /** The highest version that these drops had cut in a damaged copy of the item's home. */
+    private long cutWhenDamaged(ItemName name) {
+        return damagedCopiesOf(name).stream()
+                .flatMap(copy -> copy.getCutsList().stream())
+                .filter(cut -> cut.getDrop().getLayer().equals(name.layer()))
+                .filter(cut -> underWay.contains(cut.getDrop()) || erased.containsEntry(name.layer(), cut.getDrop()))
+                .mapToLong(Cut::getVersion)
+                .max()
+                .orElse(0);
+    }
+
+    private List<Copy> damagedCopiesOf(ItemName name) {
+        return damagedHomes.stream()
+                .filter(copy -> Wire.span(copy.getRange()).contains(name.homeKey()))
+                .toList();
     }
 
     private Missed missedBy(RecoveryReply home, String layer) {
@@ -158,15 +185,22 @@ final class UnfinishedDrops {
      * its cut has had its turn, and what is newer may stay.
      */
     private boolean escapes(ItemName name, long cell, RecoveryReply home, List<Drop> unseen, boolean revived) {
-        // A home that has begun empty may have had its cut.
+        List<Cut> cuts = new ArrayList<>(home.getMeta().getCutsList());
         if (RangeMetas.isRevived(home) && home.getMeta().getMarkWhenLost() == 0) {
-            return false;
+            // It has begun empty, so only a damaged copy can tell that it had no cut.
+            List<Copy> copies = damagedCopiesOf(name);
+            if (copies.isEmpty()) {
+                return false;
+            }
+            copies.forEach(copy -> cuts.addAll(copy.getCutsList()));
         }
-        RangeMeta ground = ranges.at(name.groundKey(cell)).getMeta();
+        Key key = name.groundKey(cell);
+        RangeMeta ground = ranges.at(key).getMeta();
         return Stream.concat(underWay.stream(), unseen.stream())
-                .filter(drop -> drop.getLayer().equals(name.layer()) && ErasedDrops.lacks(ground, revived, drop))
-                .anyMatch(drop -> home.getMeta().getCutsList().stream()
-                        .noneMatch(cut -> cut.getDrop().equals(drop)));
+                .filter(drop -> drop.getLayer().equals(name.layer())
+                        && !Erasures.lacking(ground, revived, drop, Span.of(key))
+                                .isEmpty())
+                .anyMatch(drop -> cuts.stream().noneMatch(cut -> cut.getDrop().equals(drop)));
     }
 
     private static Evidence deletion(Evidence of, long upTo) {
