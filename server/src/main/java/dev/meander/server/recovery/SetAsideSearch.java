@@ -157,8 +157,11 @@ public final class SetAsideSearch implements Disk.RowReader {
     public void row(Key key, byte[] name, byte[] value) {
         if (GroundRows.isItem(name) && wanted.test(UnsafeByteOperations.unsafeWrap(name))) {
             add(GroundRows.arrival(key.cell(), new ItemName(name), value));
-        } else if (KeptRows.isKept(name) && kept.get(ByteBuffer.wrap(name)) instanceof ItemName item) {
-            add(GroundRows.arrival(key.cell(), item, value));
+        } else if (KeptRows.isKept(name)) {
+            ItemName item = kept.get(ByteBuffer.wrap(name));
+            if (item != null) {
+                add(GroundRows.arrival(key.cell(), item, value));
+            }
         }
     }
 
