@@ -25,6 +25,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
 - [A quiet range never repeated a lost confirmation round](a-lost-round-is-never-repeated.md)
+- [After a merge amid a drop, `recover` brought dropped items back](a-merge-passes-for-an-erasure.md)
 - [A voter that missed a split waited for the neighbour](a-missed-split-waits-for-the-neighbour.md)
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
@@ -34,7 +35,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
-- [A rebuild of over 30 s fails `recover`](a-slow-rebuild-fails-recover.md)
+- [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
