@@ -8,13 +8,14 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
+import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepRequest;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,10 @@ class KeptRowsTest {
 
     private final GroundState ground =
             new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters(), new Departures(0));
-    private final Set<ByteString> kept = new HashSet<>();
+
+    /** The rows on the disk, by their names. */
+    private final Map<ByteString, byte[]> kept = new HashMap<>();
+
     private long version;
 
     KeptRowsTest() {
@@ -36,8 +40,9 @@ class KeptRowsTest {
     void aRangeKeepsEveryRowThatLeavesUntilItsNoteIsForgotten() {
         LongStream.range(0, 100).forEach(i -> pass(HERE + 2 * i));
         assertThat(kept).hasSize(100);
+        assertWhole();
 
-        apply(Command.newBuilder().setForget(10));
+        apply(ground, Command.newBuilder().setForget(10));
 
         assertThat(kept).hasSize(90);
     }
@@ -46,7 +51,32 @@ class KeptRowsTest {
     void aLargeItemThatComesAndGoesLeavesOneRowAtItsKey() {
         LongStream.range(0, 100).forEach(_ -> pass(HERE));
 
-        assertThat(kept).containsExactly(ByteString.copyFrom(KeptRows.rowName(BIKE, version)));
+        assertThat(kept).containsOnlyKeys(ByteString.copyFrom(KeptRows.rowName(BIKE, version)));
+        assertWhole();
+    }
+
+    @Test
+    void keptRowsGoWithTheirNotesInASplit() {
+        LongStream.range(0, 100).forEach(i -> pass(HERE + 2 * i));
+        long counted = ground.keptBytes();
+        assertThat(counted / VALUE.size()).isEqualTo(100);
+
+        Changes changes = new Changes();
+        RangeState right = ground.splitOff(new Key(HERE + 2 * 30 - 1, 0), changes);
+        save(changes);
+
+        assertThat(kept).hasSize(100);
+        assertThat(ground.keptBytes() + right.keptBytes()).isEqualTo(counted);
+        apply(ground, Command.newBuilder().setForget(ground.unforgottenMark()));
+        assertThat(kept).hasSize(70);
+        assertWhole();
+        apply(right, Command.newBuilder().setForget(right.unforgottenMark()));
+        assertThat(kept).isEmpty();
+    }
+
+    private void assertWhole() {
+        assertThat(kept.values())
+                .allMatch(row -> GroundRows.item(BIKE, row).getValue().equals(VALUE));
     }
 
     /** The item comes and leaves again. */
@@ -56,20 +86,26 @@ class KeptRowsTest {
     }
 
     private void step(Change.Builder step) {
-        apply(Command.newBuilder()
-                .setSteps(StepRequest.newBuilder()
-                        .setKeepDeparted(true)
-                        .addSteps(step.setName(BIKE.toWire()).setVersion(++version))));
+        apply(
+                ground,
+                Command.newBuilder()
+                        .setSteps(StepRequest.newBuilder()
+                                .setKeepDeparted(true)
+                                .addSteps(step.setName(BIKE.toWire()).setVersion(++version))));
     }
 
-    private void apply(Command.Builder command) {
+    private void apply(RangeState range, Command.Builder command) {
         Changes changes = new Changes();
-        ground.apply(command.build(), changes);
+        range.apply(command.build(), changes);
+        save(changes);
+    }
+
+    private void save(Changes changes) {
         changes.replay(new Changes.Target() {
             @Override
             public void putRow(Key key, byte[] name, byte[] value) {
                 if (KeptRows.isKept(name)) {
-                    kept.add(ByteString.copyFrom(name));
+                    kept.put(ByteString.copyFrom(name), value);
                 }
             }
 
