@@ -15,7 +15,6 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,11 +91,33 @@ class HeldUpWriteScenarioTest {
                 .filter(Objects::nonNull)
                 .toList();
 
-        if (ofTheirLayer) {
-            KnownIssue.shows(
-                    "had yet to take the latest write", () -> assertThat(errors).isEmpty());
-        } else {
-            assertThat(errors).isEmpty();
+        assertThat(errors).isEmpty();
+    }
+
+    /** All homes have cut when the writes begin. Some of those replace dropped rows, which the ground may have erased. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 8, 12, 24})
+    void getsGiveNoDroppedRowWhileDisksFillDuringADrop(int millis) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.populate(ITEMS);
+        stage.rest();
+        IntStream.range(0, ITEMS).forEach(i -> get(stage, bike(i)));
+
+        var _ = stage.client.client.dropLayer(bike(0).layer());
+        stage.world.runFor(millis * MILLIS);
+        for (int i = 0; i < ITEMS; i++) {
+            stage.client.write(List.of(Edit.put(bike(i), stage.town.place())), _ -> {});
+            stage.world.runFor(MILLIS / 20);
+        }
+        stage.cluster.machines.subList(0, 2).forEach(machine -> machine.drive.nearlyFull++);
+        stage.world.runFor(SECONDS);
+
+        for (int i = 0; i < ITEMS; i++) {
+            Name name = bike(i);
+            var got = stage.client.client.get(name.layer(), name.id());
+            stage.cluster.await("a get", 30, got::isDone);
+            assertThat(got.join().filter(item -> item.version() <= seen.get(name)))
+                    .isEmpty();
         }
     }
 

@@ -45,9 +45,6 @@ public final class LocateService {
     /** About a tenth of a second's work for an SSD. */
     private static final int MAX_READING = 4096;
 
-    /** Any drop of a layer covers it. */
-    private static final long LEAST_VERSION = 1;
-
     private final Replicas replicas;
     private final ReadQueue queue;
     private final HomeReads reads;
@@ -194,8 +191,12 @@ public final class LocateService {
                 || (change.hasPatch() && ground.isRefusing(name.groundKey(origin)))) {
             if (change.getFresh()) {
                 reply.setFormer(Place.getDefaultInstance());
-            } else if (!state.isDropped(name, LEAST_VERSION)) {
-                reply.setFormer(Place.newBuilder().setName(name.toWire()).setCell(origin));
+            } else {
+                long cut = state.lastCut(name.layer());
+                reply.setFormer(Place.newBuilder()
+                        .setName(name.toWire())
+                        .setCell(origin)
+                        .setVersion(cut == 0 ? 0 : cut + 1));
             }
         }
     }

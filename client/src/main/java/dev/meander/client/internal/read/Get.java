@@ -32,6 +32,12 @@ public final class Get extends Operation {
      */
     private @Nullable Place lacking;
 
+    /**
+     * The last change whose former place had only a dropped row, or none. If the change is then still found lacking, it
+     * has not taken that row away, so a drop has.
+     */
+    private @Nullable Place afterDrop;
+
     public Get(Scope scope, ItemName name, boolean values, Consumer<Optional<Item>> onItem) {
         super(scope);
         this.name = name;
@@ -72,16 +78,18 @@ public final class Get extends Operation {
         } else if (reply.getPlacesCount() == 0) {
             onItem.accept(Optional.empty());
         } else if (!reply.hasFormer() || !reply.getPlaces(0).equals(lacking)) {
-            fetch(reply.getPlaces(0), false);
-        } else if (reply.getFormer().getName().isEmpty()) {
+            fetch(reply.getPlaces(0), null);
+        } else if (reply.getFormer().getName().isEmpty() || reply.getPlaces(0).equals(afterDrop)) {
             onItem.accept(Optional.empty());
         } else {
             lacking = null;
-            fetch(reply.getFormer(), true);
+            fetch(reply.getFormer(), reply.getPlaces(0));
         }
     }
 
-    private void fetch(Place place, boolean former) {
+    /** @param successor the change that is to follow, if the place is a former one */
+    private void fetch(Place place, @Nullable Place successor) {
+        boolean former = successor != null;
         Fetch fetch = new Fetch(scope, new Trace()) {
             private @Nullable WireItem found;
 
@@ -93,6 +101,8 @@ public final class Get extends Operation {
                 } else if (found == null && !former) {
                     lacking = place;
                     missed(() -> notArrived(want.key));
+                } else if (found == null && place.getVersion() != 0) {
+                    afterDrop = successor;
                 }
                 return true;
             }
