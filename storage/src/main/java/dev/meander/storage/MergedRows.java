@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Walks some spans of several runs in order, giving the newest change of each row that no newer run has erased or culled. */
@@ -21,6 +22,7 @@ final class MergedRows {
     // A binary heap. PriorityQueue cannot replace its top, and took twice the comparisons.
     private final Cursor[] heap;
     private int size;
+    private @Nullable Run source;
 
     /** The runs go from oldest to newest. Takes the keys to walk, and changes that set. */
     MergedRows(List<Run> runs, SpanSet visible) {
@@ -60,10 +62,16 @@ final class MergedRows {
             return null;
         }
         PackedRow newest = heap[0].row;
+        source = heap[0].run;
         do {
             siftDown(heap[0].advance() ? heap[0] : heap[--size]);
         } while (size > 0 && heap[0].cell == newest.cell && heap[0].row.compareTo(newest) == 0);
         return newest;
+    }
+
+    /** The run of the row that {@link #next} gave last. */
+    Run source() {
+        return Objects.requireNonNull(source);
     }
 
     private void siftDown(Cursor top) {

@@ -74,9 +74,9 @@ final class Space {
         return volume.getUsableSpace() - bytes >= reserveBytes / 2;
     }
 
-    /** Whether so much would leave as much again, whatever the reserve. */
-    boolean fitsTwice(long bytes) throws IOException {
-        return volume.getUsableSpace() - BALLAST_STEP_BYTES >= 2 * bytes;
+    /** Whether so much can be written at all, whatever the reserve. */
+    boolean fitsInReserve(long bytes) throws IOException {
+        return volume.getUsableSpace() - BALLAST_STEP_BYTES >= bytes;
     }
 
     /** Looks at the free space, and moves the ballast by a step towards a share of the data. */

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint's rows, as a stack of sorted {@link Run}s to which each checkpoint adds one. It is used on one thread,
@@ -27,6 +29,7 @@ final class Store {
     private final Reporter reporter;
     private final Workers workers;
     private final Sweep sweep;
+    private final Thinning thinning = new Thinning(System.nanoTime());
     private final Scrub scrub = new Scrub(System.nanoTime());
 
     /** By the level of the result, so that small merges go on beside a large one. */
@@ -41,6 +44,8 @@ final class Store {
     private SpanSet reportedDamage = new SpanSet();
     private long nextMergeNanos = System.nanoTime();
     private boolean scrubbing;
+    private boolean counting;
+    private @Nullable Run beingThinned;
 
     /** The runs are those of the manifest's latest commit. */
     Store(
@@ -212,6 +217,7 @@ final class Store {
         if (System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
+        startThinning();
         if (sweep.isDue(runs, System.nanoTime()) && space.fits(sweep.roomNeeded(runs))) {
             Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
             commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
@@ -230,36 +236,81 @@ final class Store {
 
     /** Checkpoints go on below the reserve, and each adds a file. A merge of a level frees all that it takes when it ends. */
     private boolean hasRoomFor(Merge merge) throws IOException {
-        return space.fits(merge.bytes()) || (merge.level() != Run.SLICE && space.fitsTwice(merge.bytes()));
+        return space.fits(merge.bytes()) || (merge.level() != Run.SLICE && space.fitsInReserve(2 * merge.bytes()));
     }
 
-    /** Whether a merge is about to replace it. */
+    /** Once begun, it goes on until all that the census found is done. */
+    private void startThinning() throws IOException {
+        if (counting || beingThinned != null || !runs.damage().isEmpty()) {
+            return;
+        }
+        Optional<Thinning.Candidate> next = thinning.next(runs, this::isBeingMerged);
+        if (next.isPresent() && space.fitsInReserve(next.get().bytes())) {
+            thin(next.get().run());
+        } else if (thinning.isCensusDue(runs, System.nanoTime()) && needsThinning()) {
+            takeCensus();
+        }
+    }
+
+    private boolean needsThinning() throws IOException {
+        return !space.hasRoom() || (sweep.isMostlyDead(runs) && !space.fits(sweep.roomNeeded(runs)));
+    }
+
+    private void takeCensus() {
+        counting = true;
+        long begunNanos = System.nanoTime();
+        Runs held = files.hold(runs);
+        workers.inBackground(() -> Thinning.census(held, reporter::checkRunning), found -> {
+            counting = false;
+            thinning.counted(held, found, begunNanos, System.nanoTime());
+            files.release(held);
+            reportDamage();
+            startMerges();
+        });
+    }
+
+    private void thin(Run run) {
+        beingThinned = run;
+        Runs held =
+                files.hold(runs.between(runs.list().indexOf(run), runs.list().size()));
+        writeInBackground(held, out -> Thinning.thin(held, out, reporter::checkRunning), result -> {
+            beingThinned = null;
+            return result.map(thinned -> runs.replacing(held.between(0, 1), thinned));
+        });
+    }
+
+    /** Whether a merge or a thinning is about to replace it. */
     private boolean isBeingMerged(Run run) {
-        return merging.values().stream()
-                .anyMatch(running -> running.merge.level() != Run.SLICE
-                        && running.merge.inputs().list().contains(run));
+        return run.equals(beingThinned)
+                || merging.values().stream()
+                        .anyMatch(running -> running.merge.level() != Run.SLICE
+                                && running.merge.inputs().list().contains(run));
     }
 
     private void start(Merge merge) {
-        long id = files.newId();
         MergePace pace = new MergePace(spareRuns(merge), System.nanoTime());
         merging.put(merge.level(), new Merging(merge, pace));
-        files.hold(merge.inputs());
-        List<Run> result = new ArrayList<>();
-        Space.Attempt attempt = () ->
-                files.write(id, out -> merge.run(out, read -> rest(pace, read))).ifPresent(result::add);
-        workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
+        writeInBackground(files.hold(merge.inputs()), out -> merge.run(out, read -> rest(pace, read)), result -> {
             merging.remove(merge.level());
-            for (Run run : result) {
-                if (merge.level() == Run.SLICE) {
-                    sweep.swept(merge, System.nanoTime());
-                }
-                Runs next = merge.level() == Run.SLICE
-                        ? runs.inserting(Sweep.top(runs), run)
-                        : runs.replacing(merge.inputs(), run);
-                commit(next, manifest.latest(), Map.of());
+            if (merge.level() != Run.SLICE) {
+                return result.map(run -> runs.replacing(merge.inputs(), run));
             }
-            files.release(merge.inputs());
+            result.ifPresent(_ -> sweep.swept(merge, System.nanoTime()));
+            return result.map(run -> runs.inserting(Sweep.top(runs), run));
+        });
+    }
+
+    /** Then {@code ended} is given the run, unless it failed, and gives the stack to commit. The held runs are let go. */
+    private void writeInBackground(Runs held, RunFiles.Filler filler, Function<Optional<Run>, Optional<Runs>> ended) {
+        long id = files.newId();
+        List<Run> result = new ArrayList<>();
+        Space.Attempt attempt = () -> files.write(id, filler).ifPresent(result::add);
+        workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
+            Optional<Runs> next = ended.apply(result.stream().findFirst());
+            if (next.isPresent()) {
+                commit(next.get(), manifest.latest(), Map.of());
+            }
+            files.release(held);
             reportDamage();
             nextMergeNanos = System.nanoTime() + (hadRoom ? 0 : PAUSE_WHEN_FULL_NANOS);
             startMerges();

@@ -110,6 +110,10 @@ final class Sweep {
         return Math.min(liveBytes, added(runs));
     }
 
+    boolean isMostlyDead(Runs runs) {
+        return runs.bytes() / 2 > liveBytes;
+    }
+
     void begun(long nowNanos) {
         begunNanos = nowNanos;
         demanded = false;

@@ -39,7 +39,7 @@ final class Workers {
             null,
             true);
 
-    /** Its callers bound it: one merge for each level, one slice, one step of the scrub, one file being freed. */
+    /** Its callers bound it: one merge for each level, one slice, one thinning, one step of the scrub, one file being freed. */
     private final ExecutorService upkeep = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("disk-merge-", 1).daemon().factory());
 

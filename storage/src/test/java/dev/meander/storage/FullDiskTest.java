@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.meander.geo.Key;
-import dev.meander.testkit.KnownIssue;
+import dev.meander.geo.Span;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On a real file system of 64 MiB. Skipped where the user may not mount one. */
 class FullDiskTest {
@@ -124,9 +127,7 @@ class FullDiskTest {
         try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
             driver.checkpoint(rows);
         }
-        // The reserve is 8 MiB.
-        long free = Files.getFileStore(volume).getUsableSpace();
-        Files.write(volume.resolve("filler"), new byte[(int) free - (6 << 20)]);
+        leaveFree(6 << 20);
 
         try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
             await(driver, () -> !driver.disk.hasRoom());
@@ -134,7 +135,63 @@ class FullDiskTest {
             driver.checkpoint(deletes);
 
             boolean room = driver.runUntil(driver.disk::hasRoom, Duration.ofSeconds(5));
-            KnownIssue.shows("room", () -> assertThat(room).as("room").isTrue());
+            assertThat(room).as("room").isTrue();
+        }
+    }
+
+    /** Overwrites, deletions, erased spans and culls all override rows here, also those of slices. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void thinningChangesNoRow(long seed) throws IOException {
+        Model rows = new Model(seed);
+        Path node = volume.resolve("node");
+        try (Driver driver = new Driver(node, Driver.SMALL)) {
+            Changes swept = rows.changes(20_000);
+            swept.estimateLive(0, 0);
+            driver.checkpoint(swept);
+            await(driver, () -> node.resolve("data/runs").toFile().list().length > 2);
+            leaveFree(3 << 20);
+            await(driver, () -> !driver.disk.hasRoom());
+            for (int round = 0; round < 3; round++) {
+                for (int run = 0; run < 3; run++) {
+                    driver.checkpoint(rows.changes(rows.random.nextInt(500, 5000)));
+                }
+                assertThat(driver.runUntil(() -> !driver.failures.isEmpty(), Duration.ofMillis(1500)))
+                        .isFalse();
+                assertThat(driver.read(Span.ALL)).isEqualTo(rows.rows(Span.ALL));
+            }
+        }
+        try (Driver driver = new Driver(node, Driver.SMALL)) {
+            rows.checkRecovery(driver);
+        }
+    }
+
+    /** The live rows would not fit a second time, but those of each run do. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void deadRowsGoThoughNoSweepFits(int freeMib) throws IOException {
+        try (Driver driver = new Driver(volume.resolve("node"), Driver.SMALL)) {
+            await(driver, () -> volume.resolve("node/ballast").toFile().length() >= 1 << 20);
+            Changes deletes = new Changes();
+            for (int run = 0; run < 8; run++) {
+                Changes rows = new Changes();
+                for (int row = 0; row < 500; row++) {
+                    Key key = new Key(8L * row + run, 0);
+                    rows.putRow(key, new byte[1], new byte[10_000]);
+                    if (row % 4 != 0) {
+                        deletes.deleteRow(key, new byte[1]);
+                    }
+                }
+                rows.estimateLive(4000, 40_000_000);
+                driver.checkpoint(rows);
+            }
+            List<String> before = driver.read(Span.ALL);
+            leaveFree(freeMib << 20);
+            deletes.estimateLive(1000, 10_000_000);
+            driver.checkpoint(deletes);
+
+            await(driver, () -> volume.toFile().getUsableSpace() > 30 << 20 && driver.disk.hasRoom());
+            assertThat(driver.read(Span.ALL)).hasSize(1000).isSubsetOf(before);
         }
     }
 
@@ -142,9 +199,7 @@ class FullDiskTest {
     void smallRunsAreMergedFarBelowTheReserve() throws IOException {
         try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
             await(driver, () -> volume.resolve("node/ballast").toFile().length() >= 1 << 20);
-            // The reserve is 8 MiB.
-            long free = Files.getFileStore(volume).getUsableSpace();
-            Files.write(volume.resolve("filler"), new byte[(int) free - (3 << 20)]);
+            leaveFree(3 << 20);
             for (int run = 0; run < 3 * Merge.WIDTH; run++) {
                 Changes changes = new Changes();
                 changes.putRow(new Key(run, 0), new byte[1], new byte[10]);
@@ -198,6 +253,11 @@ class FullDiskTest {
         Files.delete(volume.resolve("filler"));
         await(driver, () -> done.get() == 1 && driver.disk.hasRoom());
         done.set(0);
+    }
+
+    /** The reserve is 8 MiB. */
+    private void leaveFree(int bytes) throws IOException {
+        Files.write(volume.resolve("filler"), new byte[(int) volume.toFile().getUsableSpace() - bytes]);
     }
 
     private void fill() {

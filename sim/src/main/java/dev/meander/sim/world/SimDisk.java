@@ -38,6 +38,8 @@ public final class SimDisk implements Disk {
 
         /** Free space is below the reserve while this is positive, but writes still succeed. */
         public int nearlyFull;
+        /** Beside {@link #nearlyFull}. */
+        public boolean belowHalfTheReserve;
         /** No write succeeds while this is positive. */
         public int full;
         /** How long the scrub takes to find a bad block. */
@@ -323,7 +325,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public boolean hasRoomToCatchUp() {
-        return drive.full == 0;
+        return drive.full == 0 && !drive.belowHalfTheReserve;
     }
 
     @Override

@@ -1,0 +1,84 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.server.ground.KeptRows;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** One server's disk is below its reserve, and its ranges go on. */
+class FullFollowerScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+    private static final Point SYDNEY = new Point(-33.87, 151.21);
+    private static final int CRATES = 300;
+    private static final int CRATE_BYTES = 140_000;
+    private static final int BIKES = 40;
+
+    @Test
+    void aBurstOfMovesWaitsRatherThanFillItWithKeptRows() {
+        Stage stage = new Stage(1, 3, Map.of("merge.after-ms", "600000"));
+        stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
+        for (int i = 0; i < CRATES; i++) {
+            Edit crate = new Edit(bike(i), PARIS, CRATE_BYTES, Condition.NONE);
+            assertThat(stage.client.writeNow(crate).error()).isNull();
+        }
+        Machine full = stage.cluster.machines.getLast();
+        full.drive.nearlyFull++;
+        stage.world.runFor(5 * SECONDS);
+
+        int moved = 0;
+        while (moved < CRATES
+                && stage.client.writeNow(Edit.put(bike(moved), SYDNEY)).error() == null) {
+            moved++;
+            stage.world.runFor(SECONDS / 100);
+        }
+
+        stage.world.runFor(10 * SECONDS);
+        long kept = full.drive.image.rows(Span.GROUND).keySet().stream()
+                .filter(row -> KeptRows.isKept(row.name))
+                .count();
+        assertThat(kept).as("a row for each move").isEqualTo(moved);
+        assertThat(kept * CRATE_BYTES).isBetween(8L << 20, 12L << 20);
+        stage.put(bike(CRATES), PARIS);
+        stage.world.runFor(30 * SECONDS);
+        stage.put(bike(moved), SYDNEY);
+    }
+
+    /** A fourth server could take its place. */
+    @Test
+    void belowHalfOfItsReserveItCatchesUpOrIsReplaced() {
+        Stage stage = new Stage(1, 4, Map.of("raft.log-keep-bytes", "0"));
+        stage.put(bike(0), stage.town.place());
+        stage.rest();
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(Stage.key(bike(0), stage.town.place())));
+        Machine full = holders.getLast();
+        full.drive.nearlyFull++;
+        full.drive.belowHalfTheReserve = true;
+        stage.world.runFor(5 * SECONDS);
+        full.stop(true);
+        stage.world.runFor(5 * SECONDS);
+        stage.populate(BIKES);
+        stage.world.runFor(10 * SECONDS);
+        full.start();
+        stage.world.runFor(300 * SECONDS);
+
+        holders.getFirst().stop(true);
+        stage.world.runFor(5 * SECONDS);
+        SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
+
+        KnownIssue.shows(
+                "the search", () -> assertThat(found.error()).as("the search").isNull());
+    }
+}
