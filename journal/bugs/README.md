@@ -103,7 +103,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)
 - [Two joined tables were saved with their coordinates swapped](joined-tables-swap-coordinates.md)
 - [Two joined tables could swap the columns that hold no position](joined-tables-swap-other-columns.md)
-- [A burst of moves fills the disks with kept rows, and the room does not come back](kept-rows-fill-the-disks.md)
+- [A burst of moves filled the disks with kept rows, and the room did not come back](kept-rows-fill-the-disks.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)

@@ -12,8 +12,11 @@ place to lack the write, and the home has named the same version since. That sho
 Two simpler ways were rejected. The home cannot give the new state, whose version changes if the ground refuses it as below its floor. And to take the older row whenever the newer is missing would let
 one get see a write and the next miss it, under any load.
 
-**What still waits.** A get fails if the new place's range answers no reads, since it may have shown the write already. It also waits, as before, while the home remembers a drop of the item's layer: the older row may be a dropped one.
+At first the home named no former place while it remembered a drop of the layer, since the older row might be a dropped one, so those gets still failed. It now gives the least version that the drop has spared.
+If the former place has only an older row or none, and the write is then still found lacking, there is no item.
 
-**Cost.** Such a get takes four round trips. Client and server both need this release.
+**What still waits.** A get fails if the new place's range answers no reads, since it may have shown the write already.
 
-**Test.** `HeldUpWriteScenarioTest`, in which all eight seeds failed before. The wait after a drop is an expected failure there, `getsAreAnsweredWhileDisksAreFullSoonAfterADrop`.
+**Cost.** Such a get takes four round trips, or seven if its item was dropped. Client and server both need this release.
+
+**Test.** `HeldUpWriteScenarioTest`, in which all eight seeds failed before. Drops have `getsAreAnsweredWhileDisksAreFullSoonAfterADrop` and `getsGiveNoDroppedRowWhileDisksFillDuringADrop`.

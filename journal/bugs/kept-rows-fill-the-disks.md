@@ -1,4 +1,4 @@
-# A burst of moves fills the disks with kept rows, and the room does not come back
+# A burst of moves filled the disks with kept rows, and the room did not come back
 
 ## Found by
 
@@ -10,24 +10,32 @@ With no fault, 2,100 moves of 200 KB items filled volumes of 600 MB that held 30
 
 ## Cause
 
-That fix took away the limit of 32 MiB for each range, so it is a regression. Two older rules make it last.
+That fix took away the limit of 32 MiB for each range, so it is a regression. Two older rules made it last.
 
 A leader on a full disk logged nothing, not even that notes are forgotten, so their rows never expired.
 
-And only a sweep frees dead rows. It needs room for the live rows that it rewrites and half of the reserve, which a disk below its reserve hardly ever has.
+And only a sweep freed dead rows. It needs room for the live rows that it rewrites and half of the reserve, which a disk below its reserve hardly ever has.
 
 ## Fix
 
-This is open. Notes and their rows now expire on a full disk, but the sweep still does not begin. The operator must add room.
+Notes and their rows expire on a full disk too. That alone freed nothing.
 
-We kept the earlier fix, as the bug before it lost data and this one does not.
+A disk that is too full for a sweep now **thins** its runs: it writes one at a time anew, without the rows that newer runs override. That needs room only for what is left of the one run, and each makes room for the next.
+No format changes, and each server decides for itself. A first version began only below the reserve, and left 42 of 240 MiB free, with no room for a sweep. It now also begins while most rows are dead and no sweep fits.
 
-Left to try: keep no rows while a disk is near the room that its sweep needs. The leader must decide that and log it, since replicas that each decided would differ.
+Thinning was not enough on real servers. Beside two large disks, a small one ran out of space altogether, since a range goes on while its majority has room. That disk could then not save that the rows had expired.
+So ranges with a voter below its reserve keep only 8 MiB on each server in a retention time (`KeptBudget`), and homes refuse further departures as they do for too many notes.
+
+Two other ways were rejected. To keep no rows near a full disk would lose movers from snapshots again. And a follower that dropped entries to save its room would never learn that the rows had expired.
+
+What is left: a disk on which not even the smallest thinned run fits, or which has no space at all, waits for the operator, as it does when something else has filled it. Writes that are under way as the reserve is
+reached must fit in it, which is not certain on a volume of a few hundred megabytes.
 
 ## Cost
 
-A full disk takes one small log entry for each round of forgetting.
+A full disk takes one small log entry for each round of forgetting. While it changes, it is read for up to a fifth of the time. While one voter is full, a burst of large moves is refused as `overloaded`, and so are deletes in its ranges, for up to the retention time.
 
 ## Test
 
-`SnapshotMoversScenarioTest.keptRowsAlsoGoWhileTheDisksAreFull`. `FullDiskTest.aDiskThatDeadRowsHaveFilledGetsItsRoomBack` is expected to fail.
+`SnapshotMoversScenarioTest.keptRowsAlsoGoWhileTheDisksAreFull`; in `FullDiskTest`, `aDiskThatDeadRowsHaveFilledGetsItsRoomBack`, `deadRowsGoThoughNoSweepFits` and `thinningChangesNoRow`;
+`FullFollowerScenarioTest.aBurstOfMovesWaitsRatherThanFillItWithKeptRows`. On three real servers with volumes of 240 MiB, one stayed at 1 MiB free without the fix. With it all came back above the reserve by themselves, also one of 240 MiB beside two of 900.
