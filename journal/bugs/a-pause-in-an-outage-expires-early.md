@@ -50,3 +50,12 @@ and doing so before any returning server leads a home, which nothing orders. The
 ## Review
 
 A reviewing model accepted the ambiguity, and named a fix that is left to try: log the deadlines of an outage as provisional in the home's own log, and extend them once the pause is known.
+
+A model fixing expiry worked that design through, and did not build it.
+
+- The returning servers may elect one of their own, which never knew of the pause. So the extension must come from the log alone: the time by most servers, less the last provisional time, which the leader must then log every second.
+- That gap is also left by any spell without a leader, with no clock stopped. Every such spell in an ordinary outage would make the home's items late by its length, until the longest provisional deadline had passed.
+- Deadlines are on the ground too, where `ttl_s`, backups and `recover` read them, so those would stay early unless each item were written again.
+- Survivors that are paused as the outage begins still take their time for confirmed when they wake, so their first deadlines would not be provisional.
+
+So it narrows the bug, and makes items late on a far commoner fault. By the two histories above, no rule keeps both the promise of never early and that of under 5 s late while it takes such puts.

@@ -10,16 +10,21 @@ The control range's leader and one other were paused for 10 s with their clocks,
 
 ## Cause
 
-By reading: `ClockSurvey` drops its readings after a pause, but does not wait for the third server's, and takes the two stale clocks for most. The time goes back, and then forward again.
+The time went back to that of the paused majority, and then forward again, in two ways.
+
+- `ClockSurvey` dropped its readings after a pause, and answered as soon as it had two. A woken server could so be given the third's time, and then make a majority for that.
+- A report shows what its server had kept before the last answer. So the kept times could have a majority for the earlier time, and then one for the later.
 
 ## Fix
 
-This is open, and no fix was attempted. The survey could wait for every server in reach after a pause, and prefer one that has run on.
+After a pause the survey waits for all servers, as a new leader's does. And the kept times cannot take it past the time that it has last told.
+
+The wait alone passed with three servers, and lost 25 items in 12 pauses of three of five. Preferring a server that has run on was rejected by reasoning: if that one returns late, it takes the time forward past the deadlines counted meanwhile.
 
 ## Cost
 
-None.
+If a server is silent when the control range's leader finds a pause of its own, woken servers wait for the time as long as under a new leader. As before, the time stands still while most machines do, so earlier items go late by the pause.
 
 ## Test
 
-`PausedTimeScenarioTest.norIfTwoOfThreeWerePaused` is expected to fail.
+`PausedTimeScenarioTest.norIfTwoOfThreeWerePaused` and `norIfThreeOfFiveWerePaused`. It was not run again on real processes.

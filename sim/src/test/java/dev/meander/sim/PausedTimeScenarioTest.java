@@ -14,7 +14,6 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,27 +51,73 @@ class PausedTimeScenarioTest {
     }
 
     /** The third has run on, and is in reach. The wall clocks of the two are set right one after the other. */
-    @Test
-    void norIfTwoOfThreeWerePaused() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void norIfTwoOfThreeWerePaused(int controlLeader) {
         // It turns on which server reports first.
         int early = IntStream.range(0, 24)
-                .map(run -> goneEarlyAfterTwoWerePaused(run, 1500 + run % 4 * 500))
+                .map(run -> goneEarlyAfterTwoWerePaused(run, controlLeader, 1500 + run % 4 * 500))
                 .sum();
-        KnownIssue.shows("gone early", () -> assertThat(early).as("gone early").isZero());
+        assertThat(early).as("gone early").isZero();
     }
 
-    private static int goneEarlyAfterTwoWerePaused(long seed, long ms) {
+    /** The control range has run on, so it hears of the stale time from one server after another. */
+    @Test
+    void norIfThreeOfFiveWerePaused() {
+        int early = 0;
+        for (long seed = 0; seed < 12; seed++) {
+            Stage stage = new Stage(seed, 5, Map.of());
+            stage.populate(1);
+            stage.place(Key.CONTROL, stage.cluster.machines.subList(2, 5));
+            stage.lead(Key.CONTROL, stage.cluster.machines.getLast());
+            stage.world.runFor(5 * SECONDS);
+            early += goneEarlyAfterAPause(stage, stage.cluster.machines.subList(0, 3), 1500 + seed % 4 * 500);
+        }
+        assertThat(early).as("gone early").isZero();
+    }
+
+    /** The two learn of their pause only after the puts. */
+    @Test
+    void norIfTheThirdReturnsLater() {
+        for (long seed = 0; seed < 12; seed++) {
+            Stage stage = new Stage(seed, 3, Map.of());
+            List<Machine> sleepers = stage.cluster.machines.subList(0, 2);
+            stage.populate(1);
+            stage.lead(Key.CONTROL, sleepers.getFirst());
+            Runnable back = stage.cluster.machines.getLast().pause();
+            stage.world.runFor(10 * SECONDS);
+            List<Runnable> wakes =
+                    sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+            stage.world.runFor(20 * SECONDS);
+            wakes.forEach(Runnable::run);
+            stage.world.runFor(5 * SECONDS + seed * 83 * MILLIS);
+            assertThat(stage.client.writeNow(put(stage, 1)).error()).isNull();
+            back.run();
+
+            stage.world.runFor((TTL_SECONDS - 2) * SECONDS);
+            assertThat(ids(stage)).as("seed %d", seed).contains(bike(1).id());
+            stage.world.runFor(10 * SECONDS);
+            assertThat(ids(stage)).as("seed %d", seed).doesNotContain(bike(1).id());
+        }
+    }
+
+    private static int goneEarlyAfterTwoWerePaused(long seed, int controlLeader, long ms) {
         Stage stage = new Stage(seed, 3, Map.of());
-        List<Machine> sleepers = stage.cluster.machines.subList(0, 2);
         stage.populate(1);
-        stage.lead(Key.CONTROL, sleepers.getFirst());
+        stage.lead(Key.CONTROL, stage.cluster.machines.get(controlLeader));
+        return goneEarlyAfterAPause(stage, stage.cluster.machines.subList(0, 2), ms);
+    }
+
+    private static int goneEarlyAfterAPause(Stage stage, List<Machine> sleepers, long ms) {
         List<Runnable> wakes =
                 sleepers.stream().map(machine -> machine.computer.suspend()).toList();
         stage.world.runFor(10 * SECONDS);
         wakes.forEach(Runnable::run);
-        stage.world.after(ms * MILLIS, () -> sleepers.getFirst().computer.jumpWallClock(10 * SECONDS));
-        stage.world.after(
-                (ms + 1500) * MILLIS, () -> sleepers.getLast().computer.jumpWallClock(10 * SECONDS));
+        for (Machine sleeper : sleepers) {
+            stage.world.after(
+                    (ms + 1500L * sleepers.indexOf(sleeper)) * MILLIS,
+                    () -> sleeper.computer.jumpWallClock(10 * SECONDS));
+        }
 
         stage.world.runFor(SECONDS);
         List<Outcome> outcomes = new ArrayList<>();

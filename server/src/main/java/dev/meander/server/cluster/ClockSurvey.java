@@ -36,7 +36,6 @@ final class ClockSurvey {
 
     private final Host host;
     private final Leaps leaps;
-    private final long beganNanos;
 
     /** By node. That of a server that has fallen silent still counts, with ever wider bounds. */
     private final Map<Long, Bounds> readings = new HashMap<>();
@@ -65,12 +64,14 @@ final class ClockSurvey {
     private @Nullable Bounds agreed;
     private @Nullable Bounds keptByFew;
 
+    /** The last time that was agreed while most clocks did. Deadlines may have been counted from it. */
+    private @Nullable Bounds told;
+
     ClockSurvey(Host host) {
         this.host = host;
         this.leaps = new Leaps(host);
-        this.beganNanos = host.loop().nanos();
-        this.clearedNanos = beganNanos;
-        this.retiredNanos = beganNanos;
+        this.clearedNanos = host.loop().nanos();
+        this.retiredNanos = clearedNanos;
     }
 
     /** The report's readings must refer to an answer of this survey. */
@@ -131,6 +132,8 @@ final class ClockSurvey {
             List.of(readings, kept, carried, savedTimes).forEach(Map::clear);
             agreed = null;
             keptByFew = null;
+            told = null;
+            retiredNanos = clearedNanos;
         }
     }
 
@@ -141,7 +144,7 @@ final class ClockSurvey {
                 .toList();
         long silence = Timing.silence(host.map());
         // The fewer the readings, the farther one wrong clock can widen the bounds, so all get time to report.
-        if (nowNanos - beganNanos < silence && !readings.keySet().containsAll(listed)) {
+        if (nowNanos - clearedNanos < silence && !readings.keySet().containsAll(listed)) {
             return null;
         }
         if (nowNanos - retiredNanos >= silence) {
@@ -166,11 +169,29 @@ final class ClockSurvey {
             return null;
         }
         Bounds byMost = most(kept, servers, nowNanos);
-        return leaps.without(
+        Bounds time = leaps.without(
                 wall,
-                byMost == null ? most(carried, servers, nowNanos) : byMost,
+                byMost == null ? most(carried, servers, nowNanos) : noLaterThanTold(byMost),
                 byMost == null ? heard(savedTimes, servers, nowNanos) : List.of(),
                 savedLeads.values());
+        if (settled && time != null) {
+            told = time;
+        }
+        return time;
+    }
+
+    /**
+     * A report shows what its server had kept before the last answer. So after most machines have stood still, the kept
+     * times can have a majority for the earlier time, and then one for the later.
+     */
+    private Bounds noLaterThanTold(Bounds byMost) {
+        if (told == null) {
+            return byMost;
+        }
+        Bounds limit = told.at(byMost.nanos());
+        return byMost.earliest() > limit.latest()
+                ? limit
+                : new Bounds(byMost.earliest(), Math.min(byMost.latest(), limit.latest()), byMost.nanos());
     }
 
     /** Right if any of them is. */
