@@ -198,13 +198,13 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) -> new LayerDrop(scope, layer, 0, done::accept).start());
+            return call((scope, done) -> new LayerDrop(scope, loops, layer, 0, done::accept).start());
         });
     }
 
     /** For {@code meander restore} only: drops its layer, unless the {@linkplain Write#restoring restore of this number} has ended and the layer may be a later one's. */
     public CompletableFuture<Long> endRestore(long number) {
-        return call((scope, done) -> new LayerDrop(scope, LayerNames.RESTORE, number, done::accept).start());
+        return call((scope, done) -> new LayerDrop(scope, loops, LayerNames.RESTORE, number, done::accept).start());
     }
 
     /** Every item of these layers (none means all). An item that exists throughout comes exactly once. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.sim.cluster.Machine;
@@ -60,13 +61,33 @@ class VersionClockScenarioTest {
         stage.world.runFor(clockWentBack ? 50 * SECONDS : 0);
         inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
 
-        Optional<Item> item = get(stage);
-        Runnable staysDropped = () -> assertThat(item).as("the dropped item").isEmpty();
-        if (clockWentBack) {
-            KnownIssue.shows("the dropped item", staysDropped::run);
-        } else {
-            staysDropped.run();
-        }
+        assertThat(get(stage)).as("the dropped item").isEmpty();
+    }
+
+    @Test
+    void aWriteInDoubtDoesNotHoldUpTheDropOfAnotherLayer() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        restartUnderAWrite(stage, snapshots(stage));
+        assertThat(await(stage, stage.client.client.dropLayer("other"))).isZero();
+    }
+
+    @Test
+    void aDropThatCannotOutrankAWriteInDoubtDeletesNothing() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        restartUnderAWrite(stage, snapshots(stage));
+        stage.cluster.network.setCensor(message ->
+                message.hasWriteReply() ? message.toBuilder().setCall(0).build() : message);
+
+        var drop = stage.client.client.dropLayer(bike(0).layer());
+        stage.cluster.await("the drop", 30, drop::isDone);
+
+        assertThat(drop.exceptionNow())
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        assertThat(get(stage)).isPresent();
     }
 
     @ParameterizedTest
@@ -79,7 +100,7 @@ class VersionClockScenarioTest {
         Consumer<Machine> whileDown = clockWentBack ? snapshots(stage) : _ -> {};
         // So that the clock does not catch up before the recovery.
         stage.world.runFor(120 * SECONDS);
-        restartUnderAWrite(stage, whileDown);
+        WriteCopy inDoubt = restartUnderAWrite(stage, whileDown);
         WriteCopy saved = new WriteCopy(stage, stage.client, () -> stage.put(bike(0), place));
         Write later = Write.put(bike(0).layer(), bike(0).id(), 1, 2, new byte[0]);
         long latest = await(
@@ -100,11 +121,20 @@ class VersionClockScenarioTest {
         assertThat(get(stage).orElseThrow().version()).isEqualTo(latest);
         saved.deliverTo(stage.leader(home));
 
+        assertThat(get(stage).orElseThrow().version())
+                .as("the version after the copy")
+                .isEqualTo(latest);
+
+        // Until the clock has caught up, this stamp is refused as ahead of it.
+        for (int seconds = 0; seconds < 200; seconds += 5) {
+            inDoubt.deliverTo(stage.leader(home));
+            stage.world.runFor(5 * SECONDS);
+        }
         long version = get(stage).orElseThrow().version();
-        Runnable unchanged =
-                () -> assertThat(version).as("the version after the copy").isEqualTo(latest);
+        Runnable unchanged = () ->
+                assertThat(version).as("the version after the write in doubt").isEqualTo(latest);
         if (clockWentBack) {
-            KnownIssue.shows("the version after the copy", unchanged::run);
+            KnownIssue.shows("the version after the write in doubt", unchanged::run);
         } else {
             unchanged.run();
         }

@@ -1,5 +1,6 @@
 package dev.meander.client.internal;
 
+import com.google.common.base.Throwables;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
@@ -15,10 +16,12 @@ import java.util.function.LongConsumer;
  * Has the servers drop a layer. The first request only gets the drop a name, under which all later ones start it or ask
  * how far it is. So a request that comes late or twice deletes nothing more.
  *
- * <p>It takes only a name that outdates the client's earlier writes in doubt, or one of those could come after it.
+ * <p>It takes only a name that outdates the client's earlier writes in doubt, or one of those could come after it. Those that
+ * are too far ahead to wait for are {@linkplain Outranking outranked} first.
  */
 public final class LayerDrop {
     private final Scope scope;
+    private final ClientLoops loops;
     private final long restore;
     private final LongConsumer onDeleted;
     private DropReply last;
@@ -27,8 +30,9 @@ public final class LayerDrop {
     private long doubt;
 
     /** @param restore unless 0, the number of the only restore that the drop may end */
-    public LayerDrop(Scope scope, String layer, long restore, LongConsumer onDeleted) {
+    public LayerDrop(Scope scope, ClientLoops loops, String layer, long restore, LongConsumer onDeleted) {
         this.scope = scope;
+        this.loops = loops;
         this.restore = restore;
         this.onDeleted = onDeleted;
         this.doubt = scope.cluster.peers.stamps.highestDoubt();
@@ -52,7 +56,11 @@ public final class LayerDrop {
         if (last.getDrop().getStamp() == 0 && doubt != 0) {
             long stamp = reply.getDrop().getStamp();
             // A stamp is further ahead only if the servers' clock has gone back, which may be by years.
-            doubt = Math.min(doubt, stamp + Clocks.DROP_GRACE_MICROS);
+            if (doubt > stamp + Clocks.DROP_GRACE_MICROS) {
+                doubt = stamp + Clocks.DROP_GRACE_MICROS;
+                outrankHigherDoubts();
+                return;
+            }
             if (doubt >= stamp - Clocks.DROP_GRACE_MICROS) {
                 askAgainIn(doubt + Clocks.DROP_GRACE_MICROS - stamp);
                 return;
@@ -67,6 +75,20 @@ public final class LayerDrop {
                 "the drop has not ended, and may yet: "
                         + (reply.getObstacle().isEmpty() ? error.getMessage() : reply.getObstacle())));
         start();
+    }
+
+    private void outrankHigherDoubts() {
+        var unused = Outranking.above(doubt, last.getDrop().getLayer(), loops)
+                .whenComplete((done, failure) -> scope.cluster.loop.execute(() -> {
+                    if (failure == null) {
+                        askAgainIn(0);
+                    } else {
+                        scope.fail(Errors.onLoop(
+                                ErrorCode.UNAVAILABLE,
+                                "the servers' clock has gone back, and this client's writes in doubt could come after the drop: "
+                                        + Throwables.getRootCause(failure).getMessage()));
+                    }
+                }));
     }
 
     private void askAgainIn(long serverMicros) {

@@ -388,6 +388,7 @@ public final class HomeState implements RangeState {
         // A receipt lasts until its stamp is forgotten, so any write whose receipt has expired fails the second test.
         if ((last != null && write.getStamp() < last.stamp())
                 || write.getStamp() < forgotten
+                || (write.getStampedAt() != 0 && write.getStampedAt() < forgotten)
                 || cuts.mayHaveCleared(name, write.getStamp())) {
             return STALE;
         }

@@ -65,7 +65,7 @@ public final class WriteService {
             reply.accept(answer);
         });
         for (int i = 0; i < request.getWritesCount(); i++) {
-            Write write = request.getWrites(i);
+            Write write = asAllReplicasRead(request.getWrites(i));
             Failure refusal = refusal(write);
             if (refusal != null) {
                 outcomes.set(i, HomeLeader.failed(refusal));
@@ -143,6 +143,13 @@ public final class WriteService {
         return leader;
     }
 
+    /** A replica of an older release would decide without the field. */
+    private Write asAllReplicasRead(Write write) {
+        return write.getStampedAt() == 0 || services.version().current() >= KEEPS_STAMPS_AHEAD
+                ? write
+                : write.toBuilder().clearStampedAt().build();
+    }
+
     private @Nullable Failure refusal(Write write) {
         if (!ItemName.isWellFormed(write.getName())) {
             return Wire.failure(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512");
@@ -154,7 +161,7 @@ public final class WriteService {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id");
         }
         boolean mayBeAhead = write.getOutranksDoubt() && services.version().current() >= KEEPS_STAMPS_AHEAD;
-        if (!mayBeAhead && !services.clock().admitsStamp(write.getStamp())) {
+        if (!services.clock().admitsStamp(mayBeAhead ? write.getStampedAt() : write.getStamp())) {
             return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
         }
         if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {

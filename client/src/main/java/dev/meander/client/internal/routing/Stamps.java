@@ -4,6 +4,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -60,6 +61,20 @@ public final class Stamps {
         return !doubts.isEmpty() && doubts.containsKey(name);
     }
 
+    /** False while a write in doubt that is not on the list may be in the network. */
+    public boolean listsAllDoubts() {
+        return loop.nanos() >= keptUntilNanos;
+    }
+
+    /** The layer's items whose writes in doubt may have a higher stamp. */
+    public List<ItemName> doubtsAbove(long stamp, String layer) {
+        return doubts.entrySet().stream()
+                .filter(doubt ->
+                        doubt.getValue().stamp > stamp && doubt.getKey().layer().equals(layer))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** For a write to a server that has been heard lately. */
     public long next(ItemName name, Peer server) {
         Doubt doubt = doubts.isEmpty() ? null : doubts.get(name);
@@ -103,13 +118,14 @@ public final class Stamps {
 
     /** This server finds a stamp too far from its clock. If the stamps are ahead of that, they start again from it under a new id. */
     public void refused(long stamp, Peer server) {
-        if (stamp > clockOf(server) && last > clockOf(server) && loop.nanos() >= keptUntilNanos) {
+        if (stamp > clockOf(server) && last > clockOf(server) && listsAllDoubts()) {
             client = 0;
             last = 0;
         }
     }
 
-    private long clockOf(Peer server) {
+    /** The version clock of a server that has been heard lately. */
+    public long clockOf(Peer server) {
         return loop.nanos() / 1000 + server.clockAheadMicros;
     }
 }

@@ -42,8 +42,8 @@ public final class PendingWrite {
     /** The id that its stamp belongs to. */
     long client;
 
-    /** It was stamped while an earlier write of its item was in doubt. */
-    boolean outranksDoubt;
+    /** The server's clock at its stamping, if an earlier write of its item was in doubt then, and otherwise 0. */
+    long stampedAt;
 
     /** Some attempt may take effect, so the write can no longer be refused. */
     boolean inDoubt;
@@ -148,7 +148,8 @@ public final class PendingWrite {
                 .setValue(UnsafeByteOperations.unsafeWrap(write.value))
                 .setClient(client)
                 .setStamp(stamp)
-                .setOutranksDoubt(outranksDoubt)
+                .setOutranksDoubt(stampedAt != 0)
+                .setStampedAt(stampedAt)
                 .setFolded(superseded.size())
                 .setIfAbsent(write.condition == WriteSpec.Condition.ABSENT)
                 .setIfPresent(write.condition == WriteSpec.Condition.PRESENT)
