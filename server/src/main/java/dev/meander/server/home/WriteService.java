@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
-    /** The cluster version from which a receipt lasts until the clock has passed its stamp. */
-    private static final int KEEPS_STAMPS_AHEAD = 2;
-
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
 
@@ -65,7 +63,7 @@ public final class WriteService {
             reply.accept(answer);
         });
         for (int i = 0; i < request.getWritesCount(); i++) {
-            Write write = asAllReplicasRead(request.getWrites(i));
+            Write write = asLogged(request.getWrites(i));
             Failure refusal = refusal(write);
             if (refusal != null) {
                 outcomes.set(i, HomeLeader.failed(refusal));
@@ -143,11 +141,12 @@ public final class WriteService {
         return leader;
     }
 
-    /** A replica of an older release would decide without the field. */
-    private Write asAllReplicasRead(Write write) {
-        return write.getStampedAt() == 0 || services.version().current() >= KEEPS_STAMPS_AHEAD
-                ? write
-                : write.toBuilder().clearStampedAt().build();
+    /** A server that lacks a field of a logged write halts. */
+    private Write asLogged(Write write) {
+        return (write.getOutranksDoubt() || write.getStampedAt() != 0)
+                        && services.version().current() < Clocks.STAMPS_AHEAD_SINCE
+                ? write.toBuilder().clearOutranksDoubt().clearStampedAt().build()
+                : write;
     }
 
     private @Nullable Failure refusal(Write write) {
@@ -160,8 +159,7 @@ public final class WriteService {
         if (write.getClient() == 0) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id");
         }
-        boolean mayBeAhead = write.getOutranksDoubt() && services.version().current() >= KEEPS_STAMPS_AHEAD;
-        if (!services.clock().admitsStamp(mayBeAhead ? write.getStampedAt() : write.getStamp())) {
+        if (!services.clock().admitsStamp(write.getOutranksDoubt() ? write.getStampedAt() : write.getStamp())) {
             return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
         }
         if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {

@@ -50,6 +50,9 @@ public final class Rollout {
                         .filter(machine -> machine.computer == from)
                         .forEach(this::checkSwitch);
             }
+            if (!switched) {
+                ReleasedFields.check(message, cluster.clients.stream().anyMatch(client -> client.computer == from));
+            }
         });
     }
 

@@ -47,6 +47,9 @@ public final class Peer {
     /** Its version clock less this process's, as its last reply showed. */
     long clockAheadMicros = Long.MIN_VALUE / 2;
 
+    /** As its last reply showed. */
+    int clusterVersion;
+
     /** Until then, its leases may all be older than this link's first message. */
     private long newUntilNanos;
 

@@ -248,6 +248,7 @@ public final class Peers {
         }
         if (reply.getClock() != 0) {
             peer.clockAheadMicros = reply.getClock() - now / 1000;
+            peer.clusterVersion = reply.getVersion();
         }
     }
 }

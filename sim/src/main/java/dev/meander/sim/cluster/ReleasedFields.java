@@ -1,0 +1,67 @@
+package dev.meander.sim.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.io.Resources;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.meander.server.range.Commands;
+import dev.meander.sim.world.Violation;
+import dev.meander.wire.LogEntry;
+import dev.meander.wire.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * The fields that the last release knows. A simulated old build is this code, and reads all the others too. A real one
+ * refuses a request that has one, and halts at a logged command that does.
+ */
+public final class ReleasedFields {
+    /** Each line of the file is a message's name and the numbers of its fields. */
+    private static final ImmutableSetMultimap<String, String> KNOWN = read();
+
+    private ReleasedFields() {}
+
+    private static ImmutableSetMultimap<String, String> read() {
+        ImmutableSetMultimap.Builder<String, String> known = ImmutableSetMultimap.builder();
+        try {
+            for (String line :
+                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.3.0.txt"), UTF_8)) {
+                List<String> words = Splitter.on(' ').splitToList(line);
+                known.putAll("meander." + words.getFirst(), words.subList(1, words.size()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return known.build();
+    }
+
+    /** Of a message that is sent while the cluster version is still the old one. */
+    public static void check(Message message, boolean fromClient) {
+        if (fromClient) {
+            walk(message, true);
+        } else if (message.hasPeer()) {
+            walk(message.getPeer(), false);
+        }
+    }
+
+    private static void walk(com.google.protobuf.Message message, boolean mustBeKnown) {
+        if (message instanceof LogEntry entry && !entry.getCommand().isEmpty()) {
+            walk(Commands.of(entry), true);
+        }
+        message.getAllFields().forEach((field, value) -> {
+            if (mustBeKnown
+                    && !KNOWN.containsEntry(
+                            field.getContainingType().getFullName(), String.valueOf(field.getNumber()))) {
+                throw new Violation("upgrade", "the last release would not understand " + field.getFullName());
+            }
+            if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+                for (Object nested : value instanceof List<?> list ? list : List.of(value)) {
+                    walk((com.google.protobuf.Message) nested, mustBeKnown);
+                }
+            }
+        });
+    }
+}
