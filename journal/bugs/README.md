@@ -11,6 +11,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
 - [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
+- [During an upgrade, a write after one in doubt halted the servers of 0.3.0](a-doubt-halts-old-servers.md)
 - [A drain stood still while a zone was out](a-drain-waited-for-a-zone.md)
 - [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
 - [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
