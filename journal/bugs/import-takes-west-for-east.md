@@ -21,6 +21,7 @@ A second tester broke that too: `(West Positive)` passed for the name of a place
 
 Each mend had added a way to cut the brackets into clauses, and each missed the next spelling. Where both sides and both signs are named, no cutting is needed: people
 give them in the same order, so the last side has the last sign. That also reads `(W/E +/-)` and `(positive west negative east)`, and no longer refuses `(N/S +/-)`.
+A third tester broke that with a remark at the end, as in `(east negative, west positive, e.g. 71.06)`, whose `e` passed for the last side. So the first pair must agree with the last. If not, the clauses decide, and if they cannot, the heading is refused.
 
 ## Cost
 

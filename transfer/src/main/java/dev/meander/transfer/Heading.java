@@ -1,8 +1,12 @@
 package dev.meander.transfer;
 
+import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the brackets in the name of a coordinate's column say about its numbers. */
@@ -31,7 +35,7 @@ final class Heading {
         return RADIANS.matcher(name).find();
     }
 
-    /** Whether it says that west or south is positive, or names only that side and gives it no sign. */
+    /** Whether it says that west or south is positive, names only that side and gives it no sign, or leaves the signs in doubt. */
     static boolean countsBackwards(String name) {
         Matcher brackets = BRACKETS.matcher(name);
         // "Latitude(s)" is a plural.
@@ -39,9 +43,10 @@ final class Heading {
             return false;
         }
         String unit = brackets.group();
-        if (Stream.of(BACK, FORTH, PLUS, MINUS).allMatch(pattern -> has(pattern, unit))) {
-            // Sides and signs come in the same order, whether they alternate or not: "W+ E-", "+W -E", "W/E +/-".
-            return (last(BACK, unit) > last(FORTH, unit)) == (last(PLUS, unit) > last(MINUS, unit));
+        boolean namesAll = Stream.of(BACK, FORTH, PLUS, MINUS).allMatch(pattern -> has(pattern, unit));
+        // A remark before or after them makes the first and the last disagree.
+        if (namesAll && pairsBackwards(unit, IntStream::min) == pairsBackwards(unit, IntStream::max)) {
+            return pairsBackwards(unit, IntStream::min);
         }
         for (String clause : BETWEEN_CLAUSES.splitAsStream(unit).toList()) {
             boolean back = has(BACK, clause);
@@ -50,15 +55,15 @@ final class Heading {
                 return back != minus;
             }
         }
-        return has(BACK, unit) && !has(FORTH, unit) && !has(MINUTES, unit) && !has(MINUS, unit);
+        return namesAll || (has(BACK, unit) && !has(FORTH, unit) && !has(MINUTES, unit) && !has(MINUS, unit));
     }
 
-    private static int last(Pattern pattern, String text) {
-        return pattern.matcher(text)
-                .results()
-                .mapToInt(MatchResult::start)
-                .max()
-                .orElseThrow();
+    /** Sides and signs come in the same order, whether they alternate or not: "W+ E-", "+W -E", "W/E +/-". */
+    private static boolean pairsBackwards(String unit, Function<IntStream, OptionalInt> mention) {
+        ToIntFunction<Pattern> at =
+                pattern -> mention.apply(pattern.matcher(unit).results().mapToInt(MatchResult::start))
+                        .orElseThrow();
+        return (at.applyAsInt(BACK) > at.applyAsInt(FORTH)) == (at.applyAsInt(PLUS) > at.applyAsInt(MINUS));
     }
 
     private static boolean has(Pattern pattern, String text) {
