@@ -28,8 +28,9 @@ So ranges with a voter below its reserve keep only 8 MiB on each server in a ret
 
 Two other ways were rejected. To keep no rows near a full disk would lose movers from snapshots again. And a follower that dropped entries to save its room would never learn that the rows had expired.
 
-What is left: a disk on which not even the smallest thinned run fits, or which has no space at all, waits for the operator, as it does when something else has filled it. Writes that are under way as the reserve is
-reached must fit in it, which is not certain on a volume of a few hundred megabytes.
+Still open: a disk that runs out of space altogether stays so. A checkpoint then waits on the store's thread, and no thinning can begin or be committed behind it. With a reserve of 30 MiB that still struck one of three
+real servers in two of four runs. What took the reserve was not established: writes under way, a merge, or a thinning's own result. Left to try: commit thinnings and free runs while a checkpoint waits.
+A disk on which not even the smallest thinned run fits waits for the operator too.
 
 ## Cost
 
@@ -38,4 +39,5 @@ A full disk takes one small log entry for each round of forgetting. While it cha
 ## Test
 
 `SnapshotMoversScenarioTest.keptRowsAlsoGoWhileTheDisksAreFull`; in `FullDiskTest`, `aDiskThatDeadRowsHaveFilledGetsItsRoomBack`, `deadRowsGoThoughNoSweepFits` and `thinningChangesNoRow`;
-`FullFollowerScenarioTest.aBurstOfMovesWaitsRatherThanFillItWithKeptRows`. On three real servers with volumes of 240 MiB, one stayed at 1 MiB free without the fix. With it all came back above the reserve by themselves, also one of 240 MiB beside two of 900.
+`FullFollowerScenarioTest.aBurstOfMovesWaitsRatherThanFillItWithKeptRows`. On three real servers with volumes of 240 MiB, one stayed at 1 MiB free without the fix. With it a majority came back by itself in all four runs, two of them with one volume of 240 MiB beside two of 900.
+`FullDiskTest.aDiskWithNoSpaceAtAllGetsItsRoomBack` is expected to fail.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.testkit.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -136,6 +137,29 @@ class FullDiskTest {
 
             boolean room = driver.runUntil(driver.disk::hasRoom, Duration.ofSeconds(5));
             assertThat(room).as("room").isTrue();
+        }
+    }
+
+    @Test
+    void aDiskWithNoSpaceAtAllGetsItsRoomBack() throws IOException {
+        Changes rows = new Changes();
+        Changes deletes = new Changes();
+        for (int row = 0; row < 2000; row++) {
+            rows.putRow(new Key(row, 0), new byte[1], new byte[10_000]);
+            deletes.deleteRow(new Key(row, 0), new byte[1]);
+        }
+        rows.estimateLive(2000, 20_000_000);
+        Changes more = new Changes();
+        more.putRow(new Key(2000, 0), new byte[1], new byte[4 << 20]);
+        try (Driver driver = new Driver(volume.resolve("node"), Driver.SMALL)) {
+            driver.checkpoint(rows);
+            await(driver, () -> volume.resolve("node/ballast").toFile().length() >= 1 << 20);
+            fill();
+            driver.disk.checkpoint(more, done::incrementAndGet);
+            driver.disk.checkpoint(deletes, done::incrementAndGet);
+
+            boolean room = driver.runUntil(() -> done.get() == 2, Duration.ofSeconds(3));
+            KnownIssue.shows("room", () -> assertThat(room).as("room").isTrue());
         }
     }
 
