@@ -92,7 +92,7 @@ public final class Gateway implements AutoCloseable {
                 : (InetSocketAddress) listeners.get(1).localAddress();
     }
 
-    /** Stops listening, gives requests in progress up to five seconds, and ends the threads. */
+    /** Stops listening, gives requests in progress up to five seconds, resets the connections that are left, and ends the threads. */
     @Override
     public void close() {
         if (closed.getAndSet(true)) {
@@ -105,6 +105,7 @@ public final class Gateway implements AutoCloseable {
                 .join();
         for (Lane lane : lanes) {
             CompletableFuture.runAsync(lane.worker.client()::close, lane.runtime)
+                    .thenRunAsync(() -> List.copyOf(lane.worker.connections()).forEach(Connection::reset), lane.runtime)
                     .join();
             lane.runtime.close();
         }

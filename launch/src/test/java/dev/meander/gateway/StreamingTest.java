@@ -100,6 +100,19 @@ class StreamingTest {
         }
     }
 
+    /** Without chunks, only a reset tells a part from the whole. */
+    @Test
+    void closingResetsAnAnswerThatIsNotReadInTime() throws IOException {
+        try (Gateway gateway = rig.gateway(Duration.ofSeconds(10), 64 << 20);
+                Socket plain = Http.open(gateway.httpAddress().getPort(), REQUEST.replace("1.1", "1.0"))) {
+            assertThat(plain.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+
+            gateway.close();
+
+            assertThatThrownBy(plain.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+        }
+    }
+
     @Test
     void aFailureMidwayCutsTheAnswerOff() throws Exception {
         try (Gateway gateway = rig.gateway(Duration.ofSeconds(2), 64 << 20)) {

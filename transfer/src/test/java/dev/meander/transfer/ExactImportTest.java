@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import dev.meander.testkit.KnownIssue;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -140,6 +144,27 @@ class ExactImportTest {
             })
     void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
         assertThat(read("a.csv", "id," + names + "\na,40.7,-74\n").items()).containsExactly("default/a 40.7 -74.0 ");
+    }
+
+    @Test
+    void aListInsideAnElementIsNotHeldWhole() throws IOException {
+        String stations = String.join(",", Collections.nCopies(1_000_000, "{`id`:`b`,`lat`:3,`lon`:4}"));
+        byte[] file = ("{`regions`:[{`name`:`x`,`stations`:[" + stations + "]}]}")
+                .replace('`', '"')
+                .getBytes(UTF_8);
+        ByteArrayInputStream in = new ByteArrayInputStream(file);
+        AtomicInteger unreadAtFirstRow = new AtomicInteger(-1);
+
+        ItemReader.read(
+                "a.json",
+                in,
+                new ReadOptions(null, UTF_8, null, Map.of(), false, false),
+                new Reading(),
+                _ -> unreadAtFirstRow.compareAndSet(-1, in.available()));
+
+        assertThat(unreadAtFirstRow).hasNonNegativeValue();
+        KnownIssue.shows(
+                "unread", () -> assertThat(unreadAtFirstRow).as("unread").hasPositiveValue());
     }
 
     @Test
