@@ -159,7 +159,7 @@ public final class Remnants {
 
     /**
      * The keys of ranges that have elected a leader without this server, and most of whose voters are in touch. A range that
-     * this server belongs to replaces the remnant by its snapshot.
+     * this server belongs to replaces the remnant by its snapshot. While a recovery holds a range, it may yet search the remnant.
      */
     List<Span> wholeElsewhere(Predicate<Members> isInTouch, Vigil vigil) {
         List<Span> whole = new ArrayList<>();
@@ -172,6 +172,7 @@ public final class Remnants {
                     if (route.range().getGeneration()
                                     > remnant.record.getRange().getGeneration()
                             && route.hint().getLeader() != 0
+                            && route.range().getHeldBy() == 0
                             && Wire.replicaOn(route.range(), services.node()) == 0
                             && isInTouch.test(route.range().getMembers())) {
                         whole.add(route.span().intersect(keys));

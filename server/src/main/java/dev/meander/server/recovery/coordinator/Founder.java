@@ -123,7 +123,7 @@ final class Founder {
         if (Wire.span(former).start().equals(revival.span().start())) {
             range.setSplits(former.getSplits()).setMerges(former.getMerges()).setMoves(former.getMoves());
         }
-        voters(source).forEach(node -> range.getMembersBuilder().addVoters(Ids.replica(node, 1)));
+        voters(source, revival.copies()).forEach(node -> range.getMembersBuilder().addVoters(Ids.replica(node, 1)));
         return range.build();
     }
 
@@ -131,7 +131,7 @@ final class Founder {
      * The first has the rows, and sends them to the others. With two servers left the third seat goes to a disk that is
      * gone: the range then serves as any does with one replica down, and is repaired when a server comes.
      */
-    private List<Long> voters(@Nullable Copy source) {
+    private List<Long> voters(@Nullable Copy source, List<Copy> copies) {
         List<Server> chosen = new ArrayList<>();
         List<Server> free = census.answers().keySet().stream()
                 .map(node -> requireNonNull(session.map.server(node)))
@@ -142,6 +142,7 @@ final class Founder {
                 .thenComparing(server -> server.getState() != Server.State.ACTIVE)
                 .thenComparing(server ->
                         chosen.stream().anyMatch(other -> other.getZone().equals(server.getZone())))
+                .thenComparing(server -> wouldOverwriteGround(server, copies))
                 .thenComparingInt(server -> assigned.count(server.getId()));
         while (chosen.size() < VOTERS && !free.isEmpty()) {
             chosen.add(Collections.min(free, fittestFirst));
@@ -166,6 +167,14 @@ final class Founder {
                     .forEach(chosen::add);
         }
         return Lists.transform(chosen, Server::getId);
+    }
+
+    /** A voter's replica gives way to the best copy, which may lack some of its kept rows. */
+    private static boolean wouldOverwriteGround(Server server, List<Copy> copies) {
+        return copies.stream()
+                .anyMatch(copy -> copy.getNode() == server.getId()
+                        && copy.getFolder().isEmpty()
+                        && RangeKind.of(copy.getRange()) == RangeKind.GROUND);
     }
 
     /** It would refuse the rows until it has room. */
