@@ -1,6 +1,6 @@
 # Servers that were only cut off went on serving after `recover` had given them up
 
-**Fixed** for a minority of a cluster of five or more, unless the rest is one zone. **Open** otherwise, with no fix possible.
+**Fixed** for half or less of a cluster of five or more, unless the rest is one zone of three or more. **Open** otherwise, with no fix possible within the promises.
 
 **Found by** a model reading the code, and shown on real processes by a model testing the operator's tools.
 
@@ -8,7 +8,7 @@
 
 **Cause.** They are a majority of their old ranges, and learnt that they were given up only from a server that they could reach.
 
-**Fix.** A server may lead a range only under a `MembershipLease`: within 6 s, half of the cluster has taken something that it sent. A fenced server takes nothing from one that
+**Fix.** A server may lead a range only under a `MembershipLease`: within 6 s, over half of the cluster has taken something that it sent. A fenced server takes nothing from one that
 is given up. So 6 s after the fence the lease is over, and `recover` waits for that before it founds anything. The echoes in ordinary batches renew it; a server with too few peers asks others for its record, which 0.3.0 answers too.
 
 The first fix let eight servers, or all three voters of a range, stand for half of the cluster. Both have gone:
@@ -24,6 +24,9 @@ A server now counts every listed one until it has heard of a range for every key
 
 The same model saw in the code that every server in touch was counted, against half of those with replicas. In the simulator two of seven, with two that had just joined, saved writes after a recovery. Only holders count now.
 
+A reviewing model found that exactly half was still a quorum, so both sides of an even cut went on. So was either of two zones, whatever its size. A quorum is now over half, and the
+rule for a lost zone needs three zones: with two, that loss stops ranges anyway.
+
 A range without the lease has no leader. Gating only its answers would have let the far side repair it onto three of its own servers, and would have left `recover` nothing to mend where most servers really are dead.
 
 | Weighed | Why not |
@@ -32,6 +35,9 @@ A range without the lease has no leader. Gating only its answers would have let 
 | A link to half of the cluster | 200 new TLS links for each of 400 servers, all just after a failure. |
 | A fixed jury for each server | The loss of a zone would take most of some juries, and stop sound servers. |
 | Half of the cluster, whatever the zones | Our first rule. Five servers with three in one zone stopped when that zone did, which `FoundingScenarioTest` showed. All but one zone is now enough too. |
+| Breaking a tie, by the lowest id or the control range | It picks a side, and the operator may recover the other. |
+| A `recover` that refuses on the losing side | That side may be all that is left, and recovering it is what the command is for. |
+| Over half in a cluster of four too | It would close that case, at the price below, which `meander check` and the simulator count as a broken promise. |
 | The same lease for the control range | It holds no item, and one that is behind with its reports was then not replaced in time. |
 | Counting every listed server | Dead ones stay listed after their replicas are replaced, and would raise the quorum for good. |
 
@@ -40,16 +46,14 @@ A range without the lease has no leader. Gating only its answers would have let 
 | The group | To stop it would be to |
 |---|---|
 | Two of three servers | Stop at the first failure. No fix is possible. |
-| Half of a cluster or more | Stop at the loss of a minority of the servers or, for exactly half, at the loss of one of two rooms. |
-| All servers but those of one zone | Stop every range at one fault, the loss of a zone, though each has its majority. They are a minority only if that zone has most of the servers. |
-| Half of the cluster as it was at the cut, which has grown since | Stop that half in the smaller cluster too, since no word of the growth reaches it. Servers that it knows to have joined, but not to hold replicas, look to it like dead ones whose replicas were replaced. |
+| Two of four | Stop all ground whenever any range loses its majority, since that takes two servers. Other ground would then never keep serving. |
+| Over half of a cluster | Stop at the loss of a minority of the servers. A higher quorum only moves the line: whatever failure the cluster survives, the failed servers can be recovered by themselves. |
+| All servers but those of one zone, of three or more | Stop every range at one fault, the loss of a zone, though each has its majority. They are no majority only if that zone has half of the servers. |
+| Most of the cluster as it was at the cut, which has grown since | Stop that majority in the smaller cluster too, since no word of the growth reaches it. Servers that it knows to have joined, but not to hold replicas, look to it like dead ones whose replicas were replaced. |
 
-**Cost.** In a cluster of five or more, ranges stop when under half of the servers are in touch, and the others are not all in one zone: after 6 s. With all three replicas their writes stop after 18 s, and their queries after 42 s. Both break the promise that other ground keeps serving. They serve again when enough return, or after `recover`. A recovery takes 6 or 42 s longer.
+**Cost.** In a cluster of five or more, ranges stop when no more than half of the servers are in touch, and the others are not all in one zone of three or more: after 6 s.
+So three of six lost stop everything, as does the loss of one of two equal zones, where some ranges used to serve. With all three replicas their writes stop after 18 s, and their queries after 42 s. Both break the promise that other ground keeps serving. They serve again when enough return, or after `recover`. A recovery takes 6 or 42 s longer.
 Above sixteen servers each makes 7 calls a second, whose answers have 10 bytes a server: 27 kB/s at 400. In the simulator, a range of 400 servers kept a leader throughout the silent loss of a zone. At cluster version 1 eight servers are still enough. A server with few peers, of which one is silent, sends up to 16 small calls
 every 3 s. Servers of 0.3.0 hold no such lease, and its `recover` does not wait.
 
-**Test.** `CutOffScenarioTest`, `LargeCutOffScenarioTest` and `QuorumScenarioTest`. The expected failures are `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `KnownIssuesScenarioTest` and, for the cost, the two tests of `CutOffScenarioTest` that end in `ThoughMostOfTheClusterIsOutOfReach`.
-
-## Review
-
-A reviewing model found that the argument holds for a majority, but not for exactly half. Asking for more than half would cost only availability, and is left to try.
+**Test.** `CutOffScenarioTest`, `LargeCutOffScenarioTest` and `QuorumScenarioTest`, whose `halfOfTheServersOrOneOfTwoZonesServesNothingAfterARecovery` saved a write before. On six real servers cut in half, the far side saved 46 of 200 puts after the recovery, all lost; now none. The expected failures are `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `KnownIssuesScenarioTest` and, for the cost, the two tests of `CutOffScenarioTest` that end in `ThoughMostOfTheClusterIsOutOfReach`.

@@ -92,7 +92,7 @@ class CutOffScenarioTest {
         assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).error()).isNull();
         stage.world.runFor(10 * SECONDS);
         assertThat(theirs.readNow(AT_PARIS).hits()).hasSize(1);
-        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).error()).hasMessageContaining("fewer than half");
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).error()).hasMessageContaining("no more than half");
         resumes.getFirst().run();
         assertServesOn();
     }
@@ -154,7 +154,7 @@ class CutOffScenarioTest {
         MeanderException error = theirs.readNow(AT_PARIS).error();
         resumes.getFirst().run();
         assertServesOn();
-        KnownIssue.shows("fewer than half", () -> assertThat(error).isNull());
+        KnownIssue.shows("no more than half", () -> assertThat(error).isNull());
     }
 
     @Test
@@ -163,7 +163,7 @@ class CutOffScenarioTest {
         others.forEach(machine -> machine.stop(true));
         stage.world.runFor(10 * SECONDS);
         MeanderException error = theirs.readNow(AT_PARIS).error();
-        KnownIssue.shows("fewer than half", () -> assertThat(error).isNull());
+        KnownIssue.shows("no more than half", () -> assertThat(error).isNull());
     }
 
     private void assertServesNothing() {

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What callers are told of a range that has stopped. */
 class OutageErrorScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
-    private static final String REASON = "reaches fewer than half of the servers, so the range needs all its replicas";
+    private static final String REASON =
+            "reaches no more than half of the servers, so the range needs all its replicas";
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

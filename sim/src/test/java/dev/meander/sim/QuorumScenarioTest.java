@@ -6,7 +6,10 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
+import dev.meander.server.config.Settings;
+import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
@@ -14,13 +17,14 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who counts towards half of a cluster that servers have just joined. */
+/** Which groups of servers are a quorum, also in a cluster that servers have just joined. */
 class QuorumScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Key GROUND = Stage.key(bike(0), PARIS);
@@ -74,16 +78,56 @@ class QuorumScenarioTest {
 
         List<Machine> island = new ArrayList<>(holders.subList(0, 2));
         island.addAll(stage.cluster.machines.subList(7, 9));
-        Operator operator = new Operator(stage.cluster);
-        List<Computer> far = new ArrayList<>(List.of(theirs.computer));
-        List<Computer> near = new ArrayList<>(List.of(operator.computer, stage.client.computer));
-        stage.cluster.machines.forEach(machine -> (island.contains(machine) ? far : near).add(machine.computer));
-        stage.cluster.network.separate(far, near);
+        Operator operator = cutOff(stage, island, theirs);
         stage.world.runFor(10 * SECONDS);
         stage.cluster.network.setCensor(message -> message);
         operator.recover();
 
         assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).saved()).isFalse();
+    }
+
+    /** The first half of the servers is cut off. It has two replicas of an item's ground and of its home. */
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabc", "abcdabcd", "aaabbb", "aabbb"})
+    void halfOfTheServersOrOneOfTwoZonesServesNothingAfterARecovery(String zones) {
+        Iterator<String> zone = List.of(zones.split("")).iterator();
+        Stage stage = new Stage(
+                1,
+                zones.length(),
+                new Settings(Map.of("merge.after-ms", "600000")),
+                machine -> machine.setZone(zone.next()));
+        splitGround(stage);
+        List<Machine> machines = stage.cluster.machines;
+        List<Machine> island = List.copyOf(machines.subList(0, machines.size() / 2));
+        List<Machine> holders = List.of(
+                machines.get(0),
+                machines.get(1),
+                machines.get(zones.contains("c") ? zones.lastIndexOf('c') : island.size()));
+        stage.place(GROUND, holders);
+        stage.place(bike(0).stored().homeKey(), holders);
+        SimClient theirs = stage.cluster.addClient(options -> options);
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).error()).isNull();
+
+        Operator operator = cutOff(stage, island, theirs);
+        stage.world.runFor(10 * SECONDS);
+        Operator.Run run = operator.carryOut(operator.look());
+        stage.cluster.await("new ranges", 90, () -> run.hasSaid("Founding"));
+
+        assertThat(theirs.writeNow(Edit.put(bike(0), PARIS)).saved()).isFalse();
+        assertThat(theirs.readNow(Question.search(new Area.Circle(PARIS, 1))).error())
+                .hasMessageContaining("is unavailable");
+        run.await();
+        stage.put(bike(0), PARIS);
+    }
+
+    /** Gives an operator on the other side. */
+    private static Operator cutOff(Stage stage, List<Machine> island, SimClient theirs) {
+        Operator operator = new Operator(stage.cluster);
+        List<Computer> far = new ArrayList<>(List.of(theirs.computer));
+        List<Computer> near = new ArrayList<>(List.of(operator.computer, stage.client.computer));
+        stage.cluster.machines.forEach(machine -> (island.contains(machine) ? far : near).add(machine.computer));
+        stage.cluster.network.separate(far, near);
+        return operator;
     }
 
     /** There are ranges enough for every server to hold some. */

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  *
  * <p>A server <em>vouches</em> for this one at t by taking a batch, or answering a question, that was sent at t, or
  * through others ({@link Presences}). One that a recovery has fenced does none of that for a server that was given up. A
- * range may be led here only if a <em>quorum</em> has vouched within the last term: half of the servers that hold
- * replicas, or all of them but for one other zone. A range whose three voters all vouch is <em>whole</em>, and has longer:
+ * range may be led here only if a <em>quorum</em> has vouched within the last term: over half of the servers that hold
+ * replicas, or all of them but for one other zone of three or more. A range whose three voters all vouch is <em>whole</em>, and has longer:
  * it takes writes for {@link #WHOLE_WRITE_TERMS}, which leaves slack for slow gossip, and is led for {@link #WHOLE_LEAD_TERMS},
  * so that its queries outlast a stall of all other servers.
  *
@@ -33,7 +33,7 @@ public final class MembershipLease {
     /** About as many as a server is in touch with anyway. They are a quorum at a cluster version without gossip. */
     public static final int IN_TOUCH = 8;
 
-    /** Up to this many servers, a range's own majority is a quorum. */
+    /** Up to this many servers, a range's own majority is a quorum: the loss of two must not stop other ground. */
     public static final int SMALL_CLUSTER = 4;
 
     /** A range is whole only with so many voters. */
@@ -170,11 +170,12 @@ public final class MembershipLease {
         long holdersInTouch =
                 holders().stream().filter(node -> hasVouchedSince(node, nanos)).count();
         return (inTouch >= IN_TOUCH && nanos < fewSufficeUntilNanos)
-                || holders().size() <= Math.max(SMALL_CLUSTER, 2 * holdersInTouch)
+                || holders().size() <= SMALL_CLUSTER
+                || 2 * holdersInTouch > holders().size()
                 || lacksOneZoneAtMost(nanos);
     }
 
-    /** The loss of a zone must stop no range, even if most servers are in it. */
+    /** The loss of a zone must stop no range, even if most servers are in it. With only two, it does anyway. */
     private boolean lacksOneZoneAtMost(long nanos) {
         List<String> zones = holders().stream()
                 .filter(node -> !hasVouchedSince(node, nanos))
@@ -182,7 +183,9 @@ public final class MembershipLease {
                 .distinct()
                 .limit(2)
                 .toList();
-        return zones.size() < 2 && !zones.contains(zoneOf(self));
+        return zones.size() < 2
+                && !zones.contains(zoneOf(self))
+                && holders().stream().map(this::zoneOf).distinct().count() > 2;
     }
 
     private String zoneOf(long node) {

@@ -145,7 +145,7 @@ public final class Leadership {
             return refusal(
                     Failure.Code.UNAVAILABLE,
                     "no_majority",
-                    "takes no writes while its leader reaches fewer than half of the servers");
+                    "takes no writes while its leader reaches no more than half of the servers");
         }
         if (!replica.account.mayPropose(unappliedBytes)) {
             return refusal(

@@ -271,7 +271,7 @@ public final class Replicas {
         }
         for (Replica replica : List.copyOf(all())) {
             if (replica.raft().isLeader() && !membership.mayLead(replica, nowNanos)) {
-                LOG.warn("range {} stops: this server reaches fewer than half of the servers", replica.id());
+                LOG.warn("range {} stops: this server reaches no more than half of the servers", replica.id());
                 replica.raft().stepDown();
                 replica.resign();
                 replica.wake();
@@ -483,7 +483,7 @@ public final class Replicas {
             }
             long now = services.loop().nanos();
             if (!membership.mayLead(replica, now)) {
-                return services.nameOf(services.node()) + " reaches fewer than half of the servers"
+                return services.nameOf(services.node()) + " reaches no more than half of the servers"
                         + (membership.mayLeadWholeRanges(now) ? ", so the range needs all its replicas" : "");
             }
             List<Long> silent = lacksMajority ? rollback.partedIn(replica.raft().members()) : List.of();

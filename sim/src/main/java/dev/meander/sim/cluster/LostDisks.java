@@ -79,7 +79,7 @@ public final class LostDisks {
                         .noneMatch(members -> isStuck(cluster, members, usable));
     }
 
-    /** With most of a larger cluster's holders lost, a range needs all its voters, and to be the control range or to lack one zone alone. */
+    /** With half of a larger cluster's holders lost, a range needs all its voters, and to be the control range or to lack one zone alone. */
     private static boolean lacksQuorum(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
         Set<Long> holders = cluster.everKnown().routes(Span.ALL).stream()
                 .flatMap(route -> route.range().getMembers().getVotersList().stream())
@@ -93,7 +93,7 @@ public final class LostDisks {
                 .map(Server::getZone)
                 .distinct()
                 .count();
-        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left)
+        return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left - 1)
                 && !(whole && (RangeKind.of(range) == RangeKind.CONTROL || zonesLost == 1));
     }
 
