@@ -42,6 +42,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
+- [A gateway that stopped ended a part of an answer with a clean close](a-stopping-gateway-ends-a-part-cleanly.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
 - [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
 - [A running replica could not answer for a moment after its leader stopped](a-voter-outwaits-a-lease.md)
@@ -112,6 +113,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
 - [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)
+- [A server that died long ago keeps a cluster down after a loss of power](long-dead-servers-count-as-peers.md)
 - [An edge of nearly half the globe took in items beyond its end](long-edge-overshoots.md)
 - [With a long lease, one server's death left writes in doubt](long-lease-outlasts-receipts.md)
 - [A few long Redis commands killed a gateway](long-redis-commands-killed-a-gateway.md)
@@ -122,6 +124,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` could take a new item for one that was deleted](mending-raises-a-homes-mark.md)
 - [Under a locale that is not installed, two ids became one](missing-locale-merges-ids.md)
 - [One batch of moving patches ran all servers out of memory, and again after each restart](moving-patches-exhaust-the-heap.md)
+- [An import holds a list inside another list's element in memory](nested-lists-are-held-whole.md)
 - [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
 - [New folders were not synced into their parents](new-folders-not-synced.md)
 - [A server that restarted while most were out refused writes with a time to live](no-time-while-most-servers-are-out.md)

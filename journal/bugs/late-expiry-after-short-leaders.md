@@ -25,13 +25,13 @@ This was first made in 8a9dc0e0 and taken out again. Its entry in a new cluster 
 | `FaultScenarioTest.aQueryAnswersWithEveryServerFrozenButThoseOfItsRange`, seed 2 | The planner moved the range after the test had chosen whom to freeze, so it froze a replica. | The test chooses again until the choice holds at the moment of freezing. |
 | `ColdGroundScenarioTest.aDeepPageDoesNotReadWhatWasOnEarlierOnes` | The page fell in a pile. The test expected ties by id, and a limit cuts them by key. | The page must have the distances of the sorted answer, and exactly the items that a nearest N of ten more adds, in order. |
 
-An item can still be five minutes late after a second's outage. Logging more often would keep an idle control range busy. But each server saves its own record every second anyway, and that could say how far the
-time had got. After a reboot the time would then be no earlier than more servers say than may be wrong. A trial of this passed its own test, and was left out for want of time to run all scenarios with it.
+An item could then still be five minutes late after a second's outage. Logging more often would keep an idle control range busy. But each server saves its own record every second anyway, so that now
+also says how far the time had got (`SavedTime`). After a reboot the time is no earlier than more servers say than may be wrong. The logged time stands in while too few of those that report have a recent one.
 
 ## Cost
 
-One entry more in a new cluster.
+One entry more in a new cluster, and 7 bytes in a report.
 
 ## Test
 
-`OverdueScenarioTest.aStartWithClocksThatAreBehindCostsAtMostFiveMinutes`.
+`OverdueScenarioTest.aStartWithClocksThatAreBehindCostsAtMostFiveMinutes` and `aShortOutageInWhichTheClocksAreSetBackCostsOnlySeconds`.

@@ -57,6 +57,30 @@ class OverdueScenarioTest {
         assertThat(found.hits()).isEmpty();
     }
 
+    /** The time was last logged minutes before, and nothing has been written for most of the item's life. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aShortOutageInWhichTheClocksAreSetBackCostsOnlySeconds(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        List<Machine> machines = stage.cluster.machines;
+        Details details = new Details(null, Map.of(), 220_000, List.of());
+        Edit edit = new Edit(bike(0), stage.town.place(), 0, Condition.NONE, details);
+        assertThat(stage.client.writeNow(edit).error()).isNull();
+        stage.world.runFor(200 * SECONDS);
+
+        machines.forEach(machine -> machine.stop(true));
+        machines.forEach(machine -> machine.computer.jumpWallClock(-3600 * SECONDS));
+        machines.forEach(Machine::start);
+        Question all = Question.search(stage.town.whole());
+        stage.world.runFor(19 * SECONDS);
+        assertThat(stage.client.readNow(all).hits()).hasSize(1);
+        stage.world.runFor(16 * SECONDS);
+
+        SimClient.Result found = stage.client.readNow(all);
+        assertThat(found.error()).isNull();
+        assertThat(found.hits()).isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource(Outage.class)
     void theyGoWithinFiveSecondsOfTheFirstWritesAfterIt(Outage outage) {

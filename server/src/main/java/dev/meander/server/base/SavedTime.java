@@ -11,7 +11,8 @@ import java.util.OptionalLong;
 /**
  * What this server keeps on its disk of the time by which items expire: the wall clocks' lead, which so outlives the
  * control range, and the time at one reading of the machine's uptime, by which it can be carried over a restart of the
- * process without a wall clock. For the loop only.
+ * process without a wall clock. It also keeps how far the time has got, which bounds it from below after a reboot. For the
+ * loop only.
  */
 public final class SavedTime {
     /** It is saved anew when the uptime has drifted so far from the time. */
@@ -38,6 +39,8 @@ public final class SavedTime {
     }
 
     void update(ClockLead lead, Bounds now) {
+        // This is no news, since the node's record is saved every second anyway.
+        memory = memory.toBuilder().setReachedMs(now.earliest()).build();
         long expected = memory.getTimeMs() + (now.nanos() - atNanos.orElse(0)) / 1_000_000;
         if (atNanos.isPresent()
                 && lead.equals(memory.getLead())
@@ -46,7 +49,7 @@ public final class SavedTime {
             return;
         }
         Uptime up = loop.uptime();
-        memory = TimeMemory.newBuilder()
+        memory = memory.toBuilder()
                 .setLead(lead)
                 .setTimeMs(now.earliest())
                 .setBoot(up.boot())

@@ -12,6 +12,7 @@ import dev.meander.wire.Report;
 import dev.meander.wire.ReportReply;
 import dev.meander.wire.Server;
 import dev.meander.wire.TimeBounds;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,9 @@ final class ClockSurvey {
 
     private final Map<Long, ClockLead> savedLeads = new HashMap<>();
 
+    /** How far the time had got when each was last told it, also in an earlier boot. */
+    private final Map<Long, Long> reached = new HashMap<>();
+
     /** Servers that are silent and have no replica. Nothing waits for them, so they may never be heard of again. */
     private Set<Long> retired = Set.of();
 
@@ -91,6 +95,7 @@ final class ClockSurvey {
             trusting.remove(node);
         }
         savedLeads.put(node, report.getRemembered().getLead());
+        reached.put(node, report.getRemembered().getReachedMs());
         if (report.hasRememberedMsAgo()) {
             long then = report.getRemembered().getTimeMs();
             long ago = report.getRememberedMsAgo();
@@ -173,7 +178,8 @@ final class ClockSurvey {
                 wall,
                 byMost == null ? most(carried, servers, nowNanos) : noLaterThanTold(byMost),
                 byMost == null ? heard(savedTimes, servers, nowNanos) : List.of(),
-                savedLeads.values());
+                savedLeads.values(),
+                reachedByMost(servers));
         if (settled && time != null) {
             told = time;
         }
@@ -192,6 +198,16 @@ final class ClockSurvey {
         return byMost.earliest() > limit.latest()
                 ? limit
                 : new Bounds(byMost.earliest(), Math.min(byMost.latest(), limit.latest()), byMost.nanos());
+    }
+
+    /** 0 unless more servers say so than may be wrong. */
+    private long reachedByMost(List<Long> servers) {
+        return servers.stream()
+                .map(node -> reached.getOrDefault(node, 0L))
+                .sorted(Comparator.reverseOrder())
+                .skip(mayBeWrong(servers))
+                .findFirst()
+                .orElse(0L);
     }
 
     /** Right if any of them is. */

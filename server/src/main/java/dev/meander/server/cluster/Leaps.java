@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the lead, also if those servers have restarted in between.
  *
  * <p>When most machines have booted anew, their wall clocks may have been set meanwhile. So the time is then taken to be
- * no later than these say, nor than the clocks of the other machines allow, and no earlier than when it was last logged.
+ * no later than these say, nor than the clocks of the other machines allow, and no earlier than when it was last logged,
+ * or last saved by most servers.
  */
 final class Leaps {
     /** The cluster version that has {@link ClockLead}. */
@@ -24,7 +25,7 @@ final class Leaps {
     /** A smaller leap makes no expiry early, since that waits out twice as much. */
     private static final long LEAST_MILLIS = 1000;
 
-    /** A start with wall clocks that are behind sets the time back by no more than this. */
+    /** A start with wall clocks that are behind sets the time back by no more than this, whatever the servers have saved. */
     private static final long RELOG_MILLIS = 300_000;
 
     private final Host host;
@@ -43,9 +44,15 @@ final class Leaps {
      * @param kept the time as most servers have kept it, unless too many machines have booted anew
      * @param survivors the time by each machine that has not
      * @param saved the leads that the servers have saved
+     * @param reachedMillis how far the time had got by what most servers have saved, or 0
      */
     @Nullable
-    Bounds without(Bounds wall, @Nullable Bounds kept, List<Bounds> survivors, Collection<ClockLead> saved) {
+    Bounds without(
+            Bounds wall,
+            @Nullable Bounds kept,
+            List<Bounds> survivors,
+            Collection<ClockLead> saved,
+            long reachedMillis) {
         ClockLead logged = host.clockLead();
         Bounds time = less(wall, logged.getLeadMs());
         if (host.version().current() < SINCE) {
@@ -56,7 +63,9 @@ final class Leaps {
             log(Collections.max(saved, Comparator.comparingLong(ClockLead::getTimeMs)), false);
             return null;
         }
-        Bounds expected = kept != null ? kept : afterBoot(time, settled ? time : byWallClocks(wall, logged), survivors);
+        Bounds expected = kept != null
+                ? kept
+                : afterBoot(time, settled ? time : byWallClocks(wall, logged, reachedMillis), survivors);
         if (!agree(time, expected)) {
             log(leap(logged, wall.earliest() - expected.earliest(), expected.earliest()), true);
             return null;
@@ -81,14 +90,12 @@ final class Leaps {
     }
 
     /** A lead below zero is dropped if the clocks have gone on far enough to hide the undoing of a leap back. */
-    private static Bounds byWallClocks(Bounds wall, ClockLead logged) {
-        long goneOn = wall.latest() - logged.getLeadMs() - logged.getTimeMs();
+    private static Bounds byWallClocks(Bounds wall, ClockLead logged, long reachedMillis) {
+        long last = Math.max(logged.getTimeMs(), reachedMillis);
+        long goneOn = wall.latest() - logged.getLeadMs() - last;
         boolean holds = logged.getLeadMs() >= 0 || goneOn + LEAST_MILLIS < logged.getLeastSetbackMs();
         Bounds time = less(wall, holds ? logged.getLeadMs() : 0);
-        return new Bounds(
-                Math.max(logged.getTimeMs(), time.earliest()),
-                Math.max(logged.getTimeMs(), time.latest()),
-                wall.nanos());
+        return new Bounds(Math.max(last, time.earliest()), Math.max(last, time.latest()), wall.nanos());
     }
 
     private static ClockLead leap(ClockLead before, long leadMillis, long timeMillis) {

@@ -123,7 +123,8 @@ final class Founder {
         if (Wire.span(former).start().equals(revival.span().start())) {
             range.setSplits(former.getSplits()).setMerges(former.getMerges()).setMoves(former.getMoves());
         }
-        voters(source, revival.copies()).forEach(node -> range.getMembersBuilder().addVoters(Ids.replica(node, 1)));
+        voters(source, revival.copies())
+                .forEach(node -> range.getMembersBuilder().addVoters(Ids.replica(node, 1)));
         return range.build();
     }
 
