@@ -2,6 +2,7 @@ package dev.meander.client.internal.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -25,6 +26,10 @@ public final class Chunk {
     static final int BYTES = 104;
 
     private static final int BULKY_VALUE_BYTES = 256;
+    private static final int LEAST_HUMONGOUS_BYTES = 512 << 10;
+
+    /** Enough for what shares an array with the packs. */
+    private static final int FRAME_BYTES = 4 << 10;
 
     public final String layer;
     public final byte[] bytes;
@@ -124,13 +129,19 @@ public final class Chunk {
         return count;
     }
 
-    /** The memory of these whole packs. */
+    /** The memory of these whole packs, which are those of one reply. */
     public static long memory(List<Chunk> chunks) {
         long bytes = 0;
         for (Chunk chunk : chunks) {
             bytes += BYTES + chunk.end() - (chunk.packingAt - Packs.SIZES_BYTES);
         }
-        return bytes;
+        return onHeap(bytes);
+    }
+
+    /** G1 gives an array of half a region or more whole regions, whose size is a power of two from 1 MiB. */
+    static long onHeap(long arrayBytes) {
+        long framed = arrayBytes + FRAME_BYTES;
+        return framed < LEAST_HUMONGOUS_BYTES ? arrayBytes : LongMath.ceilingPowerOfTwo(framed);
     }
 
     private int end() {

@@ -88,13 +88,13 @@ public final class Row {
     }
 
     /** About the memory of its chunk once it is detached. */
-    public int detachedBytes() {
-        return Chunk.BYTES
+    public long detachedBytes() {
+        return Chunk.onHeap(Chunk.BYTES
                 + PACK_BYTES
                 + chunk.idBytes(row)
                 + chunk.valueBytes(row)
                 + chunk.attributesAt(row + 1)
-                - chunk.attributesAt(row);
+                - chunk.attributesAt(row));
     }
 
     /** The same row, in an array of its own. */
