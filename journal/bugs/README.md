@@ -98,6 +98,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [64 idle connections locked a server's probes out](idle-connections-locked-probes-out.md)
 - [An idle server whose reads hung stayed ready and healthy](idle-server-hides-hung-reads.md)
 - [An import dropped cells and lists, and took west for east](import-drops-cells.md)
+- [An import misreported groups of items](import-misreports-groups.md)
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
 - [Most spellings of a westward heading were imported as east](import-takes-west-for-east.md)
@@ -110,6 +111,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
+- [A search over large values filled the client's heap before `maxAnswerBytes` stopped it](large-values-overfill-a-clients-heap.md)
 - [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
 - [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)

@@ -7,6 +7,7 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
@@ -40,6 +41,8 @@ final class JsonReader {
     static final String RECORD_SEPARATOR = "\u001e";
 
     private static final Set<String> LISTS = Set.of("features", "items");
+    /** The path of an array that is in no object, as JSONPath writes it. */
+    private static final String DOCUMENT = "$";
 
     private static final int MAX_SHAPES = 1000;
     /** So many elements without a position are held, until their array turns out to have an item. */
@@ -48,6 +51,10 @@ final class JsonReader {
     private final Rows rows;
     private final Map<Field, String> featureColumns = new EnumMap<>(Field.class);
     private final Map<List<String>, Columns> shapes = new HashMap<>();
+    /** The paths of lists that had items. */
+    private final Set<String> taken = new HashSet<>();
+    /** By path, the first line of lists that had elements but no items. */
+    private final Map<String, Long> passedOver = new HashMap<>();
 
     JsonReader(Rows rows) {
         this.rows = rows;
@@ -135,7 +142,7 @@ final class JsonReader {
     /** @param line gives the line of the parser's token */
     private void readValue(JsonParser json, boolean wrapper, LongSupplier line) {
         if (json.isExpectedStartArrayToken()) {
-            readItems(json, line);
+            readIfItems(json, DOCUMENT, line);
             return;
         }
         long firstLine = line.getAsLong();
@@ -218,35 +225,66 @@ final class JsonReader {
         return found;
     }
 
-    /** An array is a list of items if it has one of the usual names, or an element with a position. */
+    /**
+     * An array is a list of items if it has an element with a position. Otherwise its elements are searched for lists.
+     * If they have none either, they are bad rows where items are expected, and passed over elsewhere.
+     */
     private boolean readIfItems(JsonParser json, String path, LongSupplier line) {
-        if (LISTS.contains(path)) {
-            readItems(json, line);
-            return true;
-        }
+        boolean expected = path.equals(DOCUMENT) || LISTS.contains(path) || taken.contains(path);
         List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
         LongStream.Builder unplacedLines = LongStream.builder();
         boolean inner = false;
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            if (held.size() == MAX_UNPLACED) {
-                inner |= findNestedLists(held, path);
-                if (!inner) {
-                    held.forEach(element -> unplacedLines.add(element.getKey()));
-                }
-                held.clear();
-            }
+            long firstLine = line.getAsLong();
             JsonRecord record = new JsonRecord();
-            held.add(Map.entry(line.getAsLong(), record));
-            readObject(json, record, false, line);
-            if (isItem(record)) {
-                rows.note(path, () -> "items are taken from the list " + Columns.quote(path));
+            if (readObject(json, record, false, line)) {
+                inner = true;
+                continue;
+            }
+            held.add(Map.entry(firstLine, record));
+            boolean items = isItem(record);
+            if (!items && held.size() == MAX_UNPLACED) {
+                inner |= findNestedLists(held, path);
+                items = expected && !inner;
+                if (!items) {
+                    if (!inner) {
+                        held.forEach(element -> unplacedLines.add(element.getKey()));
+                    }
+                    held.clear();
+                }
+            }
+            if (items) {
+                if (!expected) {
+                    take(path);
+                }
                 unplacedLines.build().forEach(unplaced -> rows.reject(unplaced, "it has no id and position"));
                 held.forEach(element -> accept(element.getKey(), element.getValue()));
                 readItems(json, line);
                 return true;
             }
         }
-        return findNestedLists(held, path) || inner;
+        if (findNestedLists(held, path) || inner) {
+            return true;
+        }
+        if (expected) {
+            held.forEach(element -> accept(element.getKey(), element.getValue()));
+        } else if (passedOver.size() < MAX_SHAPES) {
+            held.forEach(element -> unplacedLines.add(element.getKey()));
+            unplacedLines.build().findFirst().ifPresent(first -> passedOver.putIfAbsent(path, first));
+        }
+        return expected;
+    }
+
+    /** Lists at one path, as in each of many regions, are of one kind. */
+    private void take(String path) {
+        rows.note(path, () -> "items are taken from the list " + Columns.quote(path));
+        if (taken.size() < MAX_SHAPES) {
+            taken.add(path);
+        }
+        Long line = passedOver.remove(path);
+        if (line != null) {
+            rows.reject(line, "no element of this list " + Columns.quote(path) + " has an id and a position");
+        }
     }
 
     /** In the elements of a list that has turned out to have no items itself. */

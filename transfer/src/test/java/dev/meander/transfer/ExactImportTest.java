@@ -198,6 +198,36 @@ class ExactImportTest {
         assertThat(reading.bad).hasSize(2500);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[%s]", "{`items`:[%s]}", "{`regions`:[%s]}"})
+    void groupsOfItemsAreFoundInAnyList(String file) {
+        String groups = "{`name`:`x`,`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]},{`name`:`y`,`stations`:[]},"
+                + "{`name`:`z`,`stations`:[{`id`:`b`,`lat`:3,`lon`:4}]}";
+        Reading reading = read("a.json", file.formatted(groups));
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a", "b");
+        assertThat(reading.bad).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ",{`id`:`b`,`lat`:3,`lon`:4}"})
+    void aCollectionInAListIsNoBadRow(String more) {
+        Reading reading = read(
+                "a.json",
+                "{`layers`:[{`type`:`FeatureCollection`,`features`:[{`type`:`Feature`,`id`:`a`,"
+                        + "`geometry`:{`type`:`Point`,`coordinates`:[2,1]}}]}" + more + "]}");
+        assertThat(reading.rows).hasSize(more.isEmpty() ? 1 : 2);
+        assertThat(reading.bad).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{`regions`:[%1$s,%2$s]}", "{`regions`:[%2$s,%1$s]}"})
+    void aGroupWhoseItemsAllLackAPositionIsReported(String file) {
+        Reading reading = read(
+                "a.json", file.formatted("{`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}", "{`stations`:[{`id`:`b`}]}"));
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a");
+        assertThat(reading.bad).hasSize(1);
+    }
+
     @Test
     void theListsOfABadItemAreNotItems() {
         Reading reading = read(
