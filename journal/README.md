@@ -13,7 +13,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Consensus](consensus.md) | Our own Raft, without I/O: JRaft and Ratis spend five to seven threads on a group, and MicroRaft diverged in 67 of 3,000 fault runs. |
 | [Any replica answers](any-replica-reads.md) | Every replica gets a lease, and writes wait for all holders. With staggered placement, a modelled 1 km search touches 1.30 servers, not 3.08. [Pledges](pledges.md) replaced the renewals of steady ranges. |
 | [Pledges](pledges.md) | One epoch for each pair of servers renews all their leases: an idle server takes 1.55% of a core, not 5.5%. [Failing servers](failing-servers.md) shortened its 2 s lease. |
-| [Stopped clocks](stopped-clocks.md) | A lease must also hold by the caller's clock. Hidden pauses gave a stale answer in 4 of 6 tries, and now in none. Open if both machines stop. |
+| [Stopped clocks](stopped-clocks.md) | A lease must also hold by the caller's clock. Hidden pauses gave a stale answer in 4 of 6 tries, and now in none. The case of both machines stopping was [fixed later](bugs/two-stopped-clocks-stale-answer.md). |
 | [Taking `server/range` apart](range-package.md) | Moves and merges became functions of the descriptor. The largest cycle fell from 24 classes to 6, for about 1,060 more lines. |
 
 ## The index and searches
@@ -84,9 +84,9 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 
 | Entry | Verdict |
 |---|---|
-| [Old disks and empty folders](old-disks.md) | Two losses reproduced and fixed: a beat logged each second decides who may vouch, and a replaced disk may come back. A copy from within about 2 s of a cut can still pass. |
+| [Old disks and empty folders](old-disks.md) | Two losses reproduced and fixed: a beat logged each second decides who may vouch, and a replaced disk may come back. A copy from within about 2 s of a cut could still pass, which was [narrowed later](bugs/a-cut-off-witness-vouches.md). |
 | [Damage](damage.md) | A bad block costs a replica its rows, not a server its disk: it keeps voting, and takes a snapshot. A manifest replaces RocksDB. |
-| [Recovery](recovery.md) | A coordinator that keeps nothing founds new ranges from the best copies. Snapshots of different moments can still lose movers: 988 of a million items in one run. |
+| [Recovery](recovery.md) | A coordinator that keeps nothing founds new ranges from the best copies. Snapshots of different moments lost movers, 988 of a million items in one run, until [their rows were kept](bugs/snapshots-lose-movers.md). |
 
 ## Import, export and backup
 
@@ -123,7 +123,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | Entry | Verdict |
 |---|---|
 | [The simulator](simulator.md) | Reads are judged item by item. It found a lost write at seed 3,032; of 100,160 later seeds six failed, none with a wrong answer or a loss. |
-| [Checking from outside](outside-check.md) | `meander check` judges a record of real processes under faults. Its finds include a get past its timeout and old values after `recover`; disks restored from copies about 1 s apart can still give wrong answers. |
+| [Checking from outside](outside-check.md) | `meander check` judges a record of real processes under faults. Its finds include a get past its timeout and old values after `recover`; disks restored from copies about 1 s apart gave wrong answers, [as they still can at cluster version 1](bugs/close-copies-pass-as-healthy.md). |
 | [What a reading found](review.md) | Faults that the seeds missed, since fixed: any disk error emptied a server, a restarted follower could read stale, and requests lacked bounds. |
 | [Other systems' bugs](known-bugs.md) | 30 known bugs and hazards, and five faults of MicroRaft, each with its test or the reason that it cannot happen. We had two of them. |
 | [Checked load](checked-load.md) | The bench computes its data, logs its writes and judges afterwards: 429 ns to draw an operation among 200 million items. |

@@ -21,7 +21,7 @@ Holding deletes back for as long as the leap would have made all items late, and
 The leader's own monotonic clock alone would not do: one paused machine would set the whole cluster's time back.
 
 At first only leaps ahead went into the lead. A model that tried to break the fix set the clocks back for 5 s: the time followed them, took their correction for a leap, and stayed an hour
-behind. Now both directions do. After a start of most servers the time is no later than the wall clocks say, and no earlier than when it was last logged, which is every 5 minutes.
+behind. Now both directions do. After a start of most servers the time is no later than the wall clocks say, and no earlier than when it was last logged, which is every 5 minutes. The servers' saved times [later became a closer bound](late-expiry-after-short-leaders.md).
 
 A leap during a restart of most servers still deleted early. We first wrote that nothing can tell this from a long outage, and a model reviewing the claim refuted it: that holds only if
 every machine reboots. Now each server saves the time with its boot id and uptime (`SavedTime`), and most of those stand in for the kept time. Fewer, down to one, can bear

@@ -6,7 +6,7 @@
 
 **Cause.** Loading the ranges takes the processors, so reads fall behind. That was excused only for 3 s after a search had itself waited for a load, and writes and the background start most loads.
 
-**Fix.** Reads are excused for as long as writes are: while the server loads what an import left, and just after. A read may then wait 3 s.
+**Fix.** Reads are excused for as long as writes are: while the server loads what an import left, and just after. A read could then wait 3 s, a limit that [the second fix](#a-second-fix) took away.
 
 **Still open.** The real runs are too few and too noisy to show the gain: with the fix, 11 calls failed in the warm-up of one run of two. With 2 million items and 1,500 a second, on a machine with a load of 80, 3,768 and 6,729 searches
 of 11,705 failed before, and 6,076 and 6,658 after; 2, 58, 0 and 354 writes failed too. There whole servers fell silent, and no wait helps. Loading one range at a time had made that worse.
@@ -14,7 +14,7 @@ of 11,705 failed before, and 6,076 and 6,658 after; 2, 58, 0 and 354 writes fail
 The test that is expected to fail shows servers that are truly full, and no rule of admission. Its 2 s of searches cost the range's three replicas 9, 35 and 48 s of processor time. They answer not even pings, and the
 searches fail as `unavailable`. At three tenths of that price, where each has 2 to 3 s of work, all 4,000 are answered.
 
-**Cost.** In the 11 s after those loads, a real overload of searches waits up to 3 s before it is refused.
+**Cost.** In the 11 s after those loads, a real overload of searches waits before it is refused.
 
 **Test.** `ImportScenarioTest.searchesThatFallBehindWhileRangesAreLoadedAreAnswered`, where 499 of 4,000 failed before. `searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors` is expected to fail.
 
