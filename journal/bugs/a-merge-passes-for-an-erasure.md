@@ -13,4 +13,4 @@ Keeping only what both had erased would lose the proof that the drop had all its
 
 **Cost.** A field in the range's record, at cluster version 2.
 
-**Test.** `DropScenarioTest.itsItemsStayAwayIfARecoveryGoesBackToTheMerge`, and the test before it.
+**Test.** `DropScenarioTest.itsItemsStayAwayIfARecoveryGoesBackToTheMerge`, the test before it, and `ErasedDropsTest`.

@@ -34,4 +34,5 @@ One entry more in a new cluster, and 7 bytes in a report.
 
 ## Test
 
-`OverdueScenarioTest.aStartWithClocksThatAreBehindCostsAtMostFiveMinutes` and `aShortOutageInWhichTheClocksAreSetBackCostsOnlySeconds`.
+`OverdueScenarioTest.aStartWithClocksThatAreBehindCostsAtMostFiveMinutes`, `aShortOutageInWhichTheClocksAreSetBackCostsOnlySeconds` and `oneServerThatHasSavedALaterTimeMakesNoItemGoEarly`.
+The saved times came to hide the first fix from its test, so that also runs without them.

@@ -28,3 +28,4 @@ If a server is silent when the control range's leader finds a pause of its own, 
 ## Test
 
 `PausedTimeScenarioTest.norIfTwoOfThreeWerePaused` and `norIfThreeOfFiveWerePaused`. It was not run again on real processes.
+Both pass without the wait, and so did 48 other pauses. `twoThatWerePausedDoNotSettleTheTimeBeforeTheThirdCanReport` checks the wait itself.

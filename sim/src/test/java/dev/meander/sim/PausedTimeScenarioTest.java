@@ -76,6 +76,38 @@ class PausedTimeScenarioTest {
         assertThat(early).as("gone early").isZero();
     }
 
+    /** The leader of the control range is one of the two, and the third's reports are lost. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void twoThatWerePausedDoNotSettleTheTimeBeforeTheThirdCanReport(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        List<Machine> machines = stage.cluster.machines;
+        stage.lead(Key.CONTROL, machines.getFirst());
+        stage.world.runFor(10 * SECONDS);
+        List<Runnable> wakes = machines.subList(0, 2).stream()
+                .map(machine -> machine.computer.suspend())
+                .toList();
+        stage.world.runFor(10 * SECONDS);
+        long third = machines.getLast().host().self().getId();
+        stage.cluster.network.setCensor(
+                message -> message.getControl().getReport().getServer().getId() == third
+                        ? message.getDefaultInstanceForType()
+                        : message);
+        wakes.forEach(Runnable::run);
+        stage.world.runFor(SECONDS);
+        List<Long> told = new ArrayList<>();
+        stage.cluster.network.tap((_, _, message) -> {
+            if (message.getControlReply().hasReport()) {
+                told.add(message.getControlReply().getReport().getTime().getEarliestMs());
+            }
+        });
+
+        stage.world.runFor(1500 * MILLIS);
+        assertThat(told).containsOnly(0L);
+        stage.world.runFor(3 * SECONDS);
+        assertThat(told.getLast()).isPositive();
+    }
+
     /** The two learn of their pause only after the puts. */
     @Test
     void norIfTheThirdReturnsLater() {
