@@ -3,6 +3,7 @@ package dev.meander.sim.cluster;
 import static dev.meander.sim.world.World.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
@@ -15,6 +16,7 @@ import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -79,22 +81,33 @@ public final class LostDisks {
                         .noneMatch(members -> isStuck(cluster, members, usable));
     }
 
-    /** With half of a larger cluster's holders lost, a range needs all its voters, and to be the control range or to lack one zone alone. */
+    /**
+     * With half of a larger cluster's holders lost, a range needs all its voters, and to be the control range or to lack one
+     * zone alone. If that zone is one of three or more, the voters that are left suffice, unless one of them is in it.
+     */
     private static boolean lacksQuorum(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
         Set<Long> holders = cluster.everKnown().routes(Span.ALL).stream()
-                .flatMap(route -> route.range().getMembers().getVotersList().stream())
-                .map(Ids::nodeOf)
+                .flatMap(route -> voters(route.range()).stream())
                 .collect(toSet());
         long left = holders.stream().filter(usable::contains).count();
-        boolean whole =
-                range.getMembers().getVotersList().stream().map(Ids::nodeOf).allMatch(usable::contains);
-        long zonesLost = cluster.everKnown().servers().stream()
-                .filter(server -> holders.contains(server.getId()) && !usable.contains(server.getId()))
-                .map(Server::getZone)
-                .distinct()
-                .count();
+        boolean whole = usable.containsAll(voters(range));
+        Set<String> zonesLost = zones(cluster, Sets.difference(holders, usable));
+        boolean spared = zones(cluster, holders).size() > 2
+                && Collections.disjoint(zonesLost, zones(cluster, Sets.intersection(voters(range), usable)));
         return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left - 1)
-                && !(whole && (RangeKind.of(range) == RangeKind.CONTROL || zonesLost == 1));
+                && !(whole && RangeKind.of(range) == RangeKind.CONTROL)
+                && !(zonesLost.size() == 1 && (whole || spared));
+    }
+
+    private static Set<Long> voters(RangeDescriptor range) {
+        return range.getMembers().getVotersList().stream().map(Ids::nodeOf).collect(toSet());
+    }
+
+    private static Set<String> zones(SimCluster cluster, Set<Long> nodes) {
+        return cluster.everKnown().servers().stream()
+                .filter(server -> nodes.contains(server.getId()))
+                .map(Server::getZone)
+                .collect(toSet());
     }
 
     private static boolean isLed(SimCluster cluster, RangeDescriptor range) {
