@@ -50,7 +50,17 @@ public final class Durable {
 
     public static void replace(Path path, Content content) throws IOException {
         Path unfinished = path.resolveSibling(path.getFileName() + ".tmp");
-        write(unfinished, content, CREATE, TRUNCATE_EXISTING, WRITE);
+        try {
+            write(unfinished, content, CREATE, TRUNCATE_EXISTING, WRITE);
+        } catch (IOException e) {
+            // It may have taken the last of the disk's space.
+            try {
+                Files.deleteIfExists(unfinished);
+            } catch (IOException too) {
+                e.addSuppressed(too);
+            }
+            throw e;
+        }
         Files.move(unfinished, path, ATOMIC_MOVE);
         entry(path);
     }

@@ -17,6 +17,8 @@ import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server's disk is below its reserve, and its ranges go on. */
 class FullFollowerScenarioTest {
@@ -26,34 +28,64 @@ class FullFollowerScenarioTest {
     private static final int CRATE_BYTES = 140_000;
     private static final int BIKES = 40;
 
-    @Test
-    void aBurstOfMovesWaitsRatherThanFillItWithKeptRows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesAndDeletesGoOnBesideIt(boolean dead) {
         Stage stage = new Stage(1, 3, Map.of("merge.after-ms", "600000"));
         stage.split(new Key(Math.max(PARIS.cell(), SYDNEY.cell()), 0));
         for (int i = 0; i < CRATES; i++) {
             Edit crate = new Edit(bike(i), PARIS, CRATE_BYTES, Condition.NONE);
             assertThat(stage.client.writeNow(crate).error()).isNull();
         }
+        stage.put(bike(CRATES), PARIS);
         Machine full = stage.cluster.machines.getLast();
         full.drive.nearlyFull++;
         stage.world.runFor(5 * SECONDS);
-
-        int moved = 0;
-        while (moved < CRATES
-                && stage.client.writeNow(Edit.put(bike(moved), SYDNEY)).error() == null) {
-            moved++;
-            stage.world.runFor(SECONDS / 100);
+        if (dead) {
+            full.stop(true);
+            stage.world.runFor(5 * SECONDS);
         }
 
-        stage.world.runFor(10 * SECONDS);
-        long kept = full.drive.image.rows(Span.GROUND).keySet().stream()
-                .filter(row -> KeptRows.isKept(row.name))
-                .count();
-        assertThat(kept).as("a row for each move").isEqualTo(moved);
-        assertThat(kept * CRATE_BYTES).isBetween(8L << 20, 12L << 20);
-        stage.put(bike(CRATES), PARIS);
-        stage.world.runFor(30 * SECONDS);
-        stage.put(bike(moved), SYDNEY);
+        for (int i = 0; i < CRATES; i++) {
+            stage.put(bike(i), SYDNEY);
+            stage.world.runFor(SECONDS / 100);
+        }
+        Edit delete = new Edit(bike(CRATES), null, 0, Condition.NONE);
+        assertThat(stage.client.writeNow(delete).error()).isNull();
+
+        stage.world.runFor(5 * SECONDS);
+        assertThat(stage.cluster
+                        .machines
+                        .getFirst()
+                        .drive
+                        .image
+                        .rows(Span.GROUND)
+                        .keySet())
+                .filteredOn(row -> KeptRows.isKept(row.name))
+                .as("a row for each move")
+                .hasSize(CRATES);
+    }
+
+    /** Without its peers it is the last copy, whose kept rows a recovery may need. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withNoSpaceItsKeptRowsExpireUnlessItIsAlone(boolean alone) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.populate(BIKES);
+        Machine full = stage.cluster.machines.getLast();
+        full.drive.full++;
+        stage.world.runFor(25 * SECONDS);
+        assertThat(full.drive.mayGiveUpRows).isFalse();
+        stage.world.runFor(15 * SECONDS);
+        assertThat(full.drive.mayGiveUpRows).isTrue();
+
+        if (alone) {
+            stage.cluster.machines.subList(0, 2).forEach(peer -> peer.stop(true));
+        }
+        stage.world.runFor(5 * SECONDS);
+        full.drive.mayGiveUpRows = false;
+        stage.world.runFor(40 * SECONDS);
+        assertThat(full.drive.mayGiveUpRows).isEqualTo(!alone);
     }
 
     /** A fourth server could take its place. */

@@ -4,6 +4,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -124,6 +125,12 @@ public interface Disk extends BlockGuide {
 
     /** As {@link #hasRoom}, for a replica that is here already and has fallen behind. It may use half of the reserve. */
     boolean hasRoomToCatchUp();
+
+    /**
+     * Lets a disk that is short of space drop, without a checkpoint, those of these rows that were saved over
+     * {@code ageNanos} ago. They are picked by key and name, on any thread, and must only ever have had one value.
+     */
+    void giveUp(BiPredicate<Key, byte[]> rows, long ageNanos);
 
     /** Whether work is waiting for space. Reads may be waiting behind it. */
     boolean waitsForRoom();

@@ -3,6 +3,7 @@ package dev.meander.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -187,12 +189,23 @@ public final class FileDisk implements Disk, AutoCloseable {
         long batches = appendedBatches;
         CompletableFuture<Long> position = log.barrier();
         workers.onStoreThread(() -> {
-            Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position));
+            Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position, this::whileLogIsBusy));
             store.write(changes, checkpoint);
             log.mark(number, durable);
             space.unlessFull(() -> segments.recycle(checkpoint.logPosition(), log.end()));
             store.startMerges();
         });
+    }
+
+    private void whileLogIsBusy() throws IOException {
+        if (space.isAwaited()) {
+            store.makeRoom();
+        }
+    }
+
+    @Override
+    public void giveUp(BiPredicate<Key, byte[]> rows, long ageNanos) {
+        store.giveUp(rows, ageNanos);
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.meander.files.Durable;
 import dev.meander.storage.ManifestFile.Frame;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,7 +90,7 @@ final class Manifest {
         if (before < GROWTH * recordBytes + SLACK_BYTES) {
             Frame frame = new Frame(commit, changed);
             for (String copy : COPIES) {
-                Durable.write(dir.resolve(copy), frame, WRITE, APPEND);
+                append(dir.resolve(copy), frame, before);
             }
             fileBytes = before + frame.bytes();
         } else {
@@ -100,6 +101,20 @@ final class Manifest {
             fileBytes = frame.bytes();
         }
         latest = commit;
+    }
+
+    /** Part of a frame would keep the last of a full disk's space, which is needed to make more. */
+    private static void append(Path copy, Frame frame, long fileBytes) throws IOException {
+        try {
+            Durable.write(copy, frame, WRITE, APPEND);
+        } catch (IOException e) {
+            if (Space.meansFull(e.getMessage())) {
+                try (FileChannel file = FileChannel.open(copy, WRITE)) {
+                    file.truncate(fileBytes);
+                }
+            }
+            throw e;
+        }
     }
 
     private static long bytes(@Nullable RecordValue record) {

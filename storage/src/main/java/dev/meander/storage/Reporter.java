@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -53,12 +54,13 @@ final class Reporter {
     }
 
     /** Waits for another disk thread's result, and throws if the disk stops first. */
-    <T> T await(CompletableFuture<T> result) {
+    <T> T await(CompletableFuture<T> result, Space.Attempt meanwhile) throws IOException {
         while (true) {
             try {
                 return result.get(50, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
                 checkRunning();
+                meanwhile.run();
             } catch (InterruptedException | ExecutionException e) {
                 throw new IllegalStateException(e);
             }

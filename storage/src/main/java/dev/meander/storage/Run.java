@@ -53,6 +53,9 @@ final class Run implements AutoCloseable {
     /** How many merges its rows have been through, or {@link #SLICE}. */
     final int level;
 
+    /** All its rows were saved before then. */
+    final long openedNanos = System.nanoTime();
+
     final List<Span> erased = new ArrayList<>();
     final Culls culls;
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * The lives of the runs' files. A run is held by the committed stack, and by each read or merge that uses it; its file
- * is deleted when the last lets go. Only {@link #write} and its parts may be called from another thread than the store's.
+ * is deleted when the last lets go. Only {@link #write}, its parts and {@link #rewrite} may be called from another thread than the store's.
  */
 final class RunFiles {
     interface Filler {
@@ -36,6 +36,9 @@ final class RunFiles {
     private final Set<Run> open = ConcurrentHashMap.newKeySet();
     private final Map<RunWriter, ByteBuffer> writers = new ConcurrentHashMap<>();
     private final Queue<ByteBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
+
+    /** Their names have gone to other files. */
+    private final Set<Run> nameless = ConcurrentHashMap.newKeySet();
 
     /** The first is being freed. */
     private final Queue<Run> unheld = new ArrayDeque<>();
@@ -69,7 +72,20 @@ final class RunFiles {
 
     /** The run, if there is one, is durable. May be repeated after a failure. */
     Optional<Run> write(long id, Filler filler) throws IOException {
-        RunWriter out = begin(id);
+        return fill(begin(id), filler);
+    }
+
+    /**
+     * As {@link #write}, but the new file takes the name of a held run's, which can still be read. So it needs no commit,
+     * and must be as good as the old one in every stack that may be on the disk.
+     */
+    Optional<Run> rewrite(Run old, Filler filler) throws IOException {
+        Optional<Run> run = fill(begin(old.id, dir.resolve(old.id + ".tmp")), filler);
+        run.ifPresent(_ -> nameless.add(old));
+        return run;
+    }
+
+    private Optional<Run> fill(RunWriter out, Filler filler) throws IOException {
         try {
             Optional<Run> run = filler.fill(out);
             run.ifPresent(this::add);
@@ -81,8 +97,12 @@ final class RunFiles {
 
     /** The parts of {@link #write}: it must be {@link #end}ed, and its run, if it is finished, {@link #add}ed. */
     RunWriter begin(long id) throws IOException {
+        return begin(id, Run.path(dir, id));
+    }
+
+    private RunWriter begin(long id, Path path) throws IOException {
         ByteBuffer buffer = Optional.ofNullable(spareBuffers.poll()).orElseGet(RunWriter::newBuffer);
-        RunWriter out = new RunWriter(dir, id, buffer);
+        RunWriter out = new RunWriter(dir, id, path, buffer);
         writers.put(out, buffer);
         return out;
     }
@@ -113,6 +133,15 @@ final class RunFiles {
         }
     }
 
+    /** Deletes a new run that is not wanted after all. */
+    void discard(Run run) {
+        release(hold(new Runs(List.of(run))));
+    }
+
+    boolean isFreeing() {
+        return !unheld.isEmpty();
+    }
+
     /** No other thread runs by now. */
     void close() throws IOException {
         new Runs(List.copyOf(open)).close();
@@ -132,6 +161,10 @@ final class RunFiles {
     }
 
     private void free(Run run) throws IOException {
+        if (nameless.remove(run)) {
+            run.close();
+            return;
+        }
         MergePace pace = new MergePace(1, System.nanoTime());
         try (DeletedFile deleted = run.delete()) {
             deleted.shrink(() -> {

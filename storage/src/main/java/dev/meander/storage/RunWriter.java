@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -51,10 +52,15 @@ final class RunWriter implements AutoCloseable {
 
     /** The buffer, from {@link #newBuffer}, is this writer's until it closes. */
     RunWriter(Path dir, long id, ByteBuffer buffer) throws IOException {
+        this(dir, id, Run.path(dir, id), buffer);
+    }
+
+    /** Writes to {@code path}. If that is not the run's own, it takes the place of the run's file once it is finished. */
+    RunWriter(Path dir, long id, Path path, ByteBuffer buffer) throws IOException {
         this.dir = dir;
         this.id = id;
         this.out = buffer.clear();
-        this.path = Run.path(dir, id);
+        this.path = path;
         this.file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
     }
 
@@ -115,6 +121,9 @@ final class RunWriter implements AutoCloseable {
         write(rest.array(), rest.capacity());
         drain();
         Sync.DATA.sync(file);
+        if (!path.equals(Run.path(dir, id))) {
+            Files.move(path, Run.path(dir, id), ATOMIC_MOVE);
+        }
         Durable.directory(dir);
         finished = true;
         return Run.open(dir, id);
@@ -124,7 +133,7 @@ final class RunWriter implements AutoCloseable {
     public void close() throws IOException {
         file.close();
         if (!finished) {
-            Files.delete(path);
+            Files.deleteIfExists(path);
         }
     }
 

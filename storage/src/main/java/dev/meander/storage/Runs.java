@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import com.google.common.collect.Maps;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The stack of runs at one moment, from oldest to newest. A run's rows are <em>visible</em> at the keys that no newer
@@ -90,6 +92,12 @@ record Runs(List<Run> list) {
 
     Runs replacing(Runs neighbours, Run run) {
         return inserting(Collections.indexOfSubList(list, neighbours.list), run).without(neighbours.list);
+    }
+
+    /** With the other's runs in the place of those that have the same ids. */
+    Runs updatedBy(Runs other) {
+        Map<Long, Run> byId = Maps.uniqueIndex(other.list, run -> run.id);
+        return new Runs(list.stream().map(run -> byId.getOrDefault(run.id, run)).toList());
     }
 
     Runs without(List<Run> gone) {

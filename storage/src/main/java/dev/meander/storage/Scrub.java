@@ -54,7 +54,8 @@ final class Scrub {
                 break;
             }
             Run run = next.get();
-            block = run.id == id ? block : 0;
+            // A thinning keeps the id, and leaves fewer blocks. The next pass reads those that this one then misses.
+            block = run.id == id ? Math.min(block, run.blocks()) : 0;
             id = run.id;
             for (; left > 0 && block < run.blocks(); block++) {
                 readUnderWay = ++reads;

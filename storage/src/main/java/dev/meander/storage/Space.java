@@ -49,6 +49,7 @@ final class Space {
     private final AtomicInteger waiting = new AtomicInteger();
     private volatile boolean aboveReserve = true;
     private volatile boolean aboveHalf = true;
+    private volatile boolean beingMade;
 
     Space(Path ballast, Reporter reporter) throws IOException {
         this.ballast = ballast;
@@ -76,7 +77,12 @@ final class Space {
 
     /** Whether so much can be written at all, whatever the reserve. */
     boolean fitsInReserve(long bytes) throws IOException {
-        return volume.getUsableSpace() - BALLAST_STEP_BYTES >= bytes;
+        return volume.getUsableSpace() - (isAwaited() ? 0 : BALLAST_STEP_BYTES) >= bytes;
+    }
+
+    /** While room is being made, work that waits leaves the reserve alone. It would take what the next step needs. */
+    void setBeingMade(boolean beingMade) {
+        this.beingMade = beingMade;
     }
 
     /** Looks at the free space, and moves the ballast by a step towards a share of the data. */
@@ -134,6 +140,10 @@ final class Space {
 
     /** The attempt must be safe to repeat. */
     void retryWhileFull(Attempt attempt) throws IOException {
+        retryWhileFull(attempt, () -> {});
+    }
+
+    void retryWhileFull(Attempt attempt, Attempt meanwhile) throws IOException {
         if (unlessFull(attempt)) {
             return;
         }
@@ -145,7 +155,8 @@ final class Space {
                     LockSupport.parkNanos(RETRY_NANOS);
                 }
                 reporter.checkRunning();
-            } while (!unlessFull(attempt));
+                meanwhile.run();
+            } while ((beingMade && volume.getUsableSpace() < reserveBytes) || !unlessFull(attempt));
         } finally {
             waiting.decrementAndGet();
         }

@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.io.IOException;
@@ -8,18 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint's rows, as a stack of sorted {@link Run}s to which each checkpoint adds one. It is used on one thread,
- * which never waits for a read or a merge: those run elsewhere, on runs that they hold.
+ * which never waits for a read or a merge: those run elsewhere, on runs that they hold. While it waits for space, it
+ * goes on with all that can {@link #makeRoom make room}.
  */
 final class Store {
     private static final long PAUSE_WHEN_FULL_NANOS = 10_000_000_000L;
+
+    /** Long enough for work that waits for space to have its turn. */
+    private static final long THINNING_PAUSE_NANOS = 1_000_000_000L;
 
     private record Merging(Merge merge, MergePace pace) {}
 
@@ -40,9 +47,13 @@ final class Store {
     /** The same runs, for other threads. */
     private volatile CommittedRuns committed;
 
+    private volatile Thinning.GivenUp givenUp = Thinning.GivenUp.NONE;
+
     private Consumer<Span> onDamage = span -> {};
     private SpanSet reportedDamage = new SpanSet();
     private long nextMergeNanos = System.nanoTime();
+    private long nextThinningNanos = System.nanoTime();
+    private boolean makingRoom;
     private boolean scrubbing;
     private boolean counting;
     private @Nullable Run beingThinned;
@@ -75,6 +86,19 @@ final class Store {
         onDamage = listener;
         reportedDamage = new SpanSet();
         reportDamage();
+    }
+
+    /** On any thread. */
+    void giveUp(BiPredicate<Key, byte[]> rows, long ageNanos) {
+        givenUp = new Thinning.GivenUp(rows, System.nanoTime() - ageNanos);
+    }
+
+    /** To be called over and over by work that holds up the store's thread for lack of space. It commits nothing. */
+    void makeRoom() throws IOException {
+        makingRoom = true;
+        workers.runChores();
+        makingRoom = false;
+        startThinning();
     }
 
     /** Atomic and durable. */
@@ -110,20 +134,36 @@ final class Store {
     /** On any thread. It is of the runs as they are when the store's thread has done all that it has been asked so far. */
     Disk.View view() {
         return new Disk.View() {
-            private Runs held = new Runs(List.of());
+            private final Queue<Consumer<Runs>> asked = new ConcurrentLinkedQueue<>();
+            private @Nullable Runs held;
 
             {
-                workers.onStoreThread(() -> held = files.hold(runs));
+                workers.onStoreThread(() -> {
+                    held = files.hold(runs);
+                    serve();
+                });
             }
 
             @Override
             public <T extends Disk.RowReader> void read(Span span, T reader, Consumer<T> done, Runnable damaged) {
-                workers.onStoreThread(() -> Store.this.read(held, span, reader, () -> done.accept(reader), damaged));
+                ask(stack -> Store.this.read(stack, span, reader, () -> done.accept(reader), damaged));
             }
 
             @Override
             public void close() {
-                workers.onStoreThread(() -> files.release(held));
+                ask(files::release);
+            }
+
+            // Not behind a later checkpoint, which may be waiting for the space of these very runs.
+            private void ask(Consumer<Runs> work) {
+                asked.add(work);
+                workers.chore(this::serve);
+            }
+
+            private void serve() {
+                while (held != null && !asked.isEmpty()) {
+                    asked.remove().accept(held);
+                }
             }
         };
     }
@@ -214,10 +254,10 @@ final class Store {
 
     /** Starts the merges that are due and fit on the disk. */
     void startMerges() throws IOException {
-        if (System.nanoTime() - nextMergeNanos < 0) {
+        startThinning();
+        if (makingRoom || System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        startThinning();
         if (sweep.isDue(runs, System.nanoTime()) && space.fits(sweep.roomNeeded(runs))) {
             Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
             commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
@@ -241,15 +281,19 @@ final class Store {
 
     /** Once begun, it goes on until all that the census found is done. */
     private void startThinning() throws IOException {
-        if (counting || beingThinned != null || !runs.damage().isEmpty()) {
-            return;
+        long now = System.nanoTime();
+        if (!counting
+                && beingThinned == null
+                && now - nextThinningNanos >= 0
+                && runs.damage().isEmpty()) {
+            Optional<Thinning.Candidate> next = thinning.next(runs, this::isBeingMerged);
+            if (next.isPresent() && space.fitsInReserve(next.get().bytes())) {
+                thin(next.get().run());
+            } else if (thinning.isCensusDue(runs, givenUp, now) && needsThinning()) {
+                takeCensus();
+            }
         }
-        Optional<Thinning.Candidate> next = thinning.next(runs, this::isBeingMerged);
-        if (next.isPresent() && space.fitsInReserve(next.get().bytes())) {
-            thin(next.get().run());
-        } else if (thinning.isCensusDue(runs, System.nanoTime()) && needsThinning()) {
-            takeCensus();
-        }
+        space.setBeingMade(beingThinned != null || files.isFreeing());
     }
 
     private boolean needsThinning() throws IOException {
@@ -260,9 +304,10 @@ final class Store {
         counting = true;
         long begunNanos = System.nanoTime();
         Runs held = files.hold(runs);
-        workers.inBackground(() -> Thinning.census(held, reporter::checkRunning), found -> {
+        Thinning.GivenUp known = givenUp;
+        workers.inBackground(() -> Thinning.census(held, known, reporter::checkRunning), found -> {
             counting = false;
-            thinning.counted(held, found, begunNanos, System.nanoTime());
+            thinning.counted(held, known, found, begunNanos, System.nanoTime());
             files.release(held);
             reportDamage();
             startMerges();
@@ -273,9 +318,19 @@ final class Store {
         beingThinned = run;
         Runs held =
                 files.hold(runs.between(runs.list().indexOf(run), runs.list().size()));
-        writeInBackground(held, out -> Thinning.thin(held, out, reporter::checkRunning), result -> {
+        List<Run> result = new ArrayList<>();
+        Space.Attempt attempt =
+                () -> files.rewrite(run, out -> Thinning.thin(held, givenUp, out, reporter::checkRunning))
+                        .ifPresent(result::add);
+        workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
             beingThinned = null;
-            return result.map(thinned -> runs.replacing(held.between(0, 1), thinned));
+            // A commit that was waiting for space may have dropped the run.
+            Runs thinned = files.hold(new Runs(result));
+            adopt(runs.updatedBy(thinned));
+            files.release(thinned);
+            files.release(held);
+            nextThinningNanos = System.nanoTime() + (hadRoom ? 0 : THINNING_PAUSE_NANOS);
+            startMerges();
         });
     }
 
@@ -290,31 +345,34 @@ final class Store {
     private void start(Merge merge) {
         MergePace pace = new MergePace(spareRuns(merge), System.nanoTime());
         merging.put(merge.level(), new Merging(merge, pace));
-        writeInBackground(files.hold(merge.inputs()), out -> merge.run(out, read -> rest(pace, read)), result -> {
-            merging.remove(merge.level());
-            if (merge.level() != Run.SLICE) {
-                return result.map(run -> runs.replacing(merge.inputs(), run));
-            }
-            result.ifPresent(_ -> sweep.swept(merge, System.nanoTime()));
-            return result.map(run -> runs.inserting(Sweep.top(runs), run));
-        });
-    }
-
-    /** Then {@code ended} is given the run, unless it failed, and gives the stack to commit. The held runs are let go. */
-    private void writeInBackground(Runs held, RunFiles.Filler filler, Function<Optional<Run>, Optional<Runs>> ended) {
+        Runs held = files.hold(merge.inputs());
         long id = files.newId();
         List<Run> result = new ArrayList<>();
-        Space.Attempt attempt = () -> files.write(id, filler).ifPresent(result::add);
+        Space.Attempt attempt = () ->
+                files.write(id, out -> merge.run(out, read -> rest(pace, read))).ifPresent(result::add);
         workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
-            Optional<Runs> next = ended.apply(result.stream().findFirst());
-            if (next.isPresent()) {
-                commit(next.get(), manifest.latest(), Map.of());
-            }
+            merging.remove(merge.level());
+            // A commit that waits for space must not keep the inputs from being freed once they are thinned.
             files.release(held);
+            for (Run run : result) {
+                if (makingRoom) {
+                    files.discard(run);
+                } else {
+                    commit(merged(merge, run), manifest.latest(), Map.of());
+                }
+            }
             reportDamage();
             nextMergeNanos = System.nanoTime() + (hadRoom ? 0 : PAUSE_WHEN_FULL_NANOS);
             startMerges();
         });
+    }
+
+    private Runs merged(Merge merge, Run result) {
+        if (merge.level() != Run.SLICE) {
+            return runs.replacing(merge.inputs(), result);
+        }
+        sweep.swept(merge, System.nanoTime());
+        return runs.inserting(Sweep.top(runs), result);
     }
 
     /** How many runs may be added before the merge hurries. They pile up only behind one of the checkpoints' own. */
@@ -333,7 +391,7 @@ final class Store {
     private Run writeRun(RunFiles.Filler filler) throws IOException {
         long id = files.newId();
         List<Run> result = new ArrayList<>();
-        space.retryWhileFull(() -> files.write(id, filler).ifPresent(result::add));
+        space.retryWhileFull(() -> files.write(id, filler).ifPresent(result::add), this::makeRoom);
         return result.getFirst();
     }
 
@@ -345,11 +403,15 @@ final class Store {
         hidden.removeIf(run -> isBeingMerged(run) || stack.list().indexOf(run) == top - 1);
         Runs next = stack.without(hidden);
         Commit commit = previous.withRuns(next.ids());
-        space.retryWhileFull(() -> manifest.write(commit, records));
-        // A new run may be hidden from the start, and is deleted by being let go.
-        files.hold(stack);
+        space.retryWhileFull(() -> manifest.write(commit, records), this::makeRoom);
+        // Runs may have been thinned meanwhile. A new one may be hidden from the start, and is deleted by being let go.
+        Runs all = files.hold(stack.updatedBy(runs));
+        adopt(next.updatedBy(runs));
+        files.release(all);
+    }
+
+    private void adopt(Runs next) {
         files.hold(next);
-        files.release(stack);
         files.release(runs);
         runs = next;
         CommittedRuns former = committed;
@@ -361,7 +423,7 @@ final class Store {
 
     private CommittedRuns publish(Runs stack) {
         files.hold(stack);
-        return new CommittedRuns(stack, () -> workers.onStoreThread(() -> files.release(stack)));
+        return new CommittedRuns(stack, () -> workers.chore(() -> files.release(stack)));
     }
 
     private void reportDamage() {

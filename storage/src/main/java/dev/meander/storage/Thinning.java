@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.io.IOException;
@@ -8,18 +9,40 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
  * Gives back the space of dead rows on a disk that is too full for a {@link Sweep}, which frees most runs only at its
  * end. To <em>thin</em> a run is to write it anew, in its place, without the rows that newer runs override. That takes
- * room only for what is left of that one run, and each makes room for the next.
+ * room only for what is left of that one run, and each makes room for the next. The run keeps its id, so no commit is
+ * needed, for which there may be no room.
  *
  * <p>A <em>census</em> reads all runs, to find those that are worth it and how much room each needs.
  */
 final class Thinning {
     /** It needs no more room than this for as long as it is in the stack, since a dead row stays dead. */
     record Candidate(Run run, long bytes) {}
+
+    /** The rows that count as dead though nothing overrides them: see {@link Disk#giveUp}. */
+    record GivenUp(BiPredicate<Key, byte[]> rows, long savedBeforeNanos) {
+        static final GivenUp NONE = new GivenUp((_, _) -> false, System.nanoTime());
+
+        boolean reaches(Run run) {
+            return run.openedNanos - savedBeforeNanos < 0;
+        }
+
+        boolean covers(Run run, PackedRow row) {
+            return reaches(run) && !row.isDeletion() && rows.test(row.key(), row.name());
+        }
+    }
+
+    /** A census finds the same for as long as these stay the same. */
+    private record Counted(List<Long> ids, long reached) {
+        Counted(Runs runs, GivenUp givenUp) {
+            this(runs.ids(), runs.list().stream().filter(givenUp::reaches).count());
+        }
+    }
 
     private static final int MOST_BYTES_PER_DEAD = 8;
     private static final long LEAST_DEAD_BYTES = 64 << 10;
@@ -30,23 +53,25 @@ final class Thinning {
     private static final int PAUSE_PER_WORK = 4;
 
     private List<Candidate> candidates = List.of();
-    private List<Long> countedIds = List.of();
+    private Counted counted = new Counted(List.of(), 0);
     private long pauseEndNanos;
 
     Thinning(long nowNanos) {
         pauseEndNanos = nowNanos;
     }
 
-    boolean isCensusDue(Runs runs, long nowNanos) {
-        return nowNanos - pauseEndNanos >= 0 && !runs.ids().equals(countedIds);
+    boolean isCensusDue(Runs runs, GivenUp givenUp, long nowNanos) {
+        return nowNanos - pauseEndNanos >= 0 && !counted.equals(new Counted(runs, givenUp));
     }
 
     /** On any thread. It finds none if it meets a bad block. {@code running} may throw. */
-    static List<Candidate> census(Runs runs, Runnable running) {
+    static List<Candidate> census(Runs runs, GivenUp givenUp, Runnable running) {
         Map<Run, Long> live = new HashMap<>();
         MergedRows rows = new MergedRows(runs.list(), new SpanSet(List.of(Span.ALL)));
         for (PackedRow row = rows.next(); row != null && rows.isWhole(); row = rows.next()) {
-            live.merge(rows.source(), (long) row.end() - row.start, Long::sum);
+            if (!givenUp.covers(rows.source(), row)) {
+                live.merge(rows.source(), (long) row.end() - row.start, Long::sum);
+            }
             running.run();
         }
         return runs.list().stream()
@@ -57,9 +82,9 @@ final class Thinning {
                 .toList();
     }
 
-    void counted(Runs runs, List<Candidate> found, long begunNanos, long nowNanos) {
+    void counted(Runs runs, GivenUp givenUp, List<Candidate> found, long begunNanos, long nowNanos) {
         candidates = found;
-        countedIds = runs.ids();
+        counted = new Counted(runs, givenUp);
         pauseEndNanos = nowNanos + Math.max(LEAST_PAUSE_NANOS, PAUSE_PER_WORK * (nowNanos - begunNanos));
     }
 
@@ -74,11 +99,11 @@ final class Thinning {
     }
 
     /** Writes the first of the runs without what the others override. Empty if it meets a bad block. */
-    static Optional<Run> thin(Runs runs, RunWriter out, Runnable running) throws IOException {
+    static Optional<Run> thin(Runs runs, GivenUp givenUp, RunWriter out, Runnable running) throws IOException {
         Run run = runs.list().getFirst();
         MergedRows rows = new MergedRows(runs.list(), runs.visibleBelow(1, run.extent()));
         for (PackedRow row = rows.next(); row != null && rows.isWhole(); row = rows.next()) {
-            if (rows.source().equals(run)) {
+            if (rows.source().equals(run) && !givenUp.covers(run, row)) {
                 out.add(row);
             }
             running.run();

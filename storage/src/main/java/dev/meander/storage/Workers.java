@@ -1,7 +1,9 @@
 package dev.meander.storage;
 
 import java.io.IOException;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -43,6 +45,8 @@ final class Workers {
     private final ExecutorService upkeep = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("disk-merge-", 1).daemon().factory());
 
+    private final Queue<Reporter.Work> chores = new ConcurrentLinkedQueue<>();
+
     Workers(Reporter reporter) {
         this.reporter = reporter;
     }
@@ -56,12 +60,25 @@ final class Workers {
         }
     }
 
+    /** On the store's thread too, but also in the middle of work that waits for space. */
+    void chore(Reporter.Work work) {
+        chores.add(work);
+        onStoreThread(this::runChores);
+    }
+
+    /** Only for the store's thread. */
+    void runChores() {
+        for (Reporter.Work work = chores.poll(); work != null; work = chores.poll()) {
+            reporter.guard(work);
+        }
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The reporter takes failures.
     void repeatOnStoreThread(long millis, Reporter.Work work) {
         store.scheduleWithFixedDelay(() -> reporter.guard(work), millis, millis, TimeUnit.MILLISECONDS);
     }
 
-    /** The outcome runs on the store's thread. */
+    /** The outcome is a {@link #chore}. */
     <T> void read(Callable<T> work, Outcome<T> outcome) {
         run(reads, work, outcome);
     }
@@ -73,7 +90,7 @@ final class Workers {
         }
     }
 
-    /** The outcome runs on the store's thread. */
+    /** The outcome is a {@link #chore}. */
     <T> void inBackground(Callable<T> work, Outcome<T> outcome) {
         run(upkeep, work, outcome);
     }
@@ -96,7 +113,7 @@ final class Workers {
     private <T> void run(ExecutorService threads, Callable<T> work, Outcome<T> outcome) {
         threads.execute(() -> reporter.guard(() -> {
             T result = work.call();
-            onStoreThread(() -> outcome.accept(result));
+            chore(() -> outcome.accept(result));
         }));
     }
 }

@@ -140,6 +140,7 @@ class FullDiskTest {
         }
     }
 
+    /** The rows are live in all that it has saved, and the deletes wait behind work that does not fit. */
     @Test
     void aDiskWithNoSpaceAtAllGetsItsRoomBack() throws IOException {
         Changes rows = new Changes();
@@ -160,6 +161,48 @@ class FullDiskTest {
 
             boolean room = driver.runUntil(() -> done.get() == 2, Duration.ofSeconds(3));
             KnownIssue.shows("room", () -> assertThat(room).as("room").isTrue());
+        }
+    }
+
+    /** No checkpoint can delete the rows. The one that waits is held up by its run, its records or the log before it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "records", "log"})
+    void rowsThatAreGivenUpMakeRoomForWorkThatWaits(String waiting) throws IOException {
+        byte[] kept = {0};
+        byte[] item = {1};
+        Changes rows = new Changes();
+        for (int row = 0; row < 2000; row++) {
+            rows.putRow(new Key(row, 0), row % 100 == 0 ? item : kept, new byte[10_000]);
+        }
+        rows.estimateLive(2000, 20_000_000);
+        Changes more = new Changes();
+        more.putRow(new Key(2000, 0), kept, new byte[waiting.equals("run") ? 4 << 20 : 1]);
+        more.putRecord(1, new byte[waiting.equals("records") ? 4 << 20 : 1]);
+        more.estimateLive(2001, 24_000_000);
+        Path node = volume.resolve("node");
+        List<String> left;
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            driver.checkpoint(rows);
+            await(driver, () -> node.resolve("ballast").toFile().length() >= 1 << 20);
+            Disk.View view = driver.disk.view(Span.ALL);
+            fill();
+            if (waiting.equals("log")) {
+                driver.disk.append(new byte[9 << 20], () -> {});
+            }
+            driver.disk.checkpoint(more, done::incrementAndGet);
+            view.close();
+
+            driver.disk.giveUp((_, name) -> name[0] == 0, TimeUnit.MINUTES.toNanos(1));
+            assertThat(driver.runUntil(() -> done.get() > 0, Duration.ofSeconds(2)))
+                    .as("the rows are too young")
+                    .isFalse();
+            driver.disk.giveUp((_, name) -> name[0] == 0, 0);
+            await(driver, () -> done.get() == 1);
+            left = driver.read(Span.ALL);
+            assertThat(left).hasSize(20 + 1);
+        }
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            assertThat(driver.read(Span.ALL)).isEqualTo(left);
         }
     }
 

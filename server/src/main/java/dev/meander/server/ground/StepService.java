@@ -52,7 +52,6 @@ public final class StepService {
     private final Map<Long, Gathering> byRange = new HashMap<>();
     private long surveyedNanos = Long.MIN_VALUE / 2;
     private boolean allWritable;
-    private final KeptBudget keptBudget = new KeptBudget();
 
     /** For one range. Once all together have too many notes, only those that have few may get more. */
     private long mostNoteBytes = Long.MAX_VALUE;
@@ -194,8 +193,7 @@ public final class StepService {
             reply.addAllHints(hints);
         }
         survey();
-        reply.setAllWritable(allWritable)
-                .setNotesFull(replica.state().noteBytes() > mostNoteBytes || keptBudget.isSpentBy(replica));
+        reply.setAllWritable(allWritable).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
         return Message.newBuilder().setStepReply(reply);
     }
 
@@ -210,8 +208,7 @@ public final class StepService {
                             .sum()
                     > room;
             mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;
-            boolean mayKeep = keptBudget.survey(ground, now);
-            allWritable = !full && mayKeep && ground.stream().allMatch(Replica::seemsWritable);
+            allWritable = !full && ground.stream().allMatch(Replica::seemsWritable);
         }
     }
 

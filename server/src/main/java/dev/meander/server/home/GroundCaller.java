@@ -129,7 +129,7 @@ final class GroundCaller {
                         services.counters(),
                         WRITES_GROUND_BEHIND,
                         describeOwner(key)
-                                + " has no room for more moves and deletes until it has forgotten earlier ones");
+                                + " has no memory for more moves and deletes until it has forgotten earlier ones");
     }
 
     /** See {@link GroundTarget#isRefusing}. */

@@ -237,11 +237,6 @@ public final class Replica implements Member {
                 && leadership().map(Leadership::obstacle).isEmpty();
     }
 
-    /** Whether a voter on another server says that its disk is below the reserve. */
-    public boolean hasFullVoter() {
-        return descriptor().getMembers().getVotersList().stream().anyMatch(voter -> peers.isFull(Ids.nodeOf(voter)));
-    }
-
     /** The answer to a request that only a leader can serve. */
     public Failure notLeader() {
         if (isHeld() && leadership().isPresent()) {

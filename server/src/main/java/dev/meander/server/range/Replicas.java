@@ -66,6 +66,7 @@ public final class Replicas {
     private final SnapshotSender snapshotSender;
 
     private final SnapshotReceiver snapshotReceiver;
+    private final KeptOnFullDisk keptOnFullDisk;
     private final Inbox inbox;
     private final ReplicaTable table;
     private final Lifecycle lifecycle;
@@ -102,6 +103,9 @@ public final class Replicas {
         this.residency = new Residency(services, table, persistence, disk);
         this.strain = new Strain(services, table, peers, residency);
         this.snapshotSender = new SnapshotSender(services, persistence);
+        Vigil vigil = new Vigil(
+                services, () -> table.overlapping(Span.GROUND).stream().map(Replica::state));
+        this.keptOnFullDisk = new KeptOnFullDisk(services, table, rollback, vigil, disk);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(
                 services,
                 cadence,
@@ -110,8 +114,7 @@ public final class Replicas {
                 batcher,
                 syncs,
                 logRoom,
-                new Vigil(
-                        services, () -> table.overlapping(Span.GROUND).stream().map(Replica::state)),
+                vigil,
                 scheduler,
                 persistence,
                 residency,
@@ -360,6 +363,7 @@ public final class Replicas {
         }
         inbox.tick(now);
         snapshotReceiver.tick(now);
+        keptOnFullDisk.tick(now);
         persistence.tick(now);
     }
 

@@ -3,6 +3,7 @@ package dev.meander.sim.world;
 import static dev.meander.sim.world.World.MILLIS;
 
 import com.google.common.hash.Hashing;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.storage.Changes;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -42,6 +44,8 @@ public final class SimDisk implements Disk {
         public boolean belowHalfTheReserve;
         /** No write succeeds while this is positive. */
         public int full;
+        /** Whether it has been told that it may drop rows. It drops none, since they take no space here. */
+        public boolean mayGiveUpRows;
         /** How long the scrub takes to find a bad block. */
         public long scrubNanos = 2000 * MILLIS;
 
@@ -326,6 +330,11 @@ public final class SimDisk implements Disk {
     @Override
     public boolean hasRoomToCatchUp() {
         return drive.full == 0 && !drive.belowHalfTheReserve;
+    }
+
+    @Override
+    public void giveUp(BiPredicate<Key, byte[]> rows, long ageNanos) {
+        drive.mayGiveUpRows = true;
     }
 
     @Override
