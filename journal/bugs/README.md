@@ -108,6 +108,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Two joined tables were saved with their coordinates swapped](joined-tables-swap-coordinates.md)
 - [Two joined tables could swap the columns that hold no position](joined-tables-swap-other-columns.md)
 - [A burst of moves filled the disks with kept rows, and the room did not come back](kept-rows-fill-the-disks.md)
+- [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)

@@ -24,20 +24,17 @@ A disk that is too full for a sweep now **thins** its runs: it writes one at a t
 No format changes, and each server decides for itself. A first version began only below the reserve, and left 42 of 240 MiB free, with no room for a sweep. It now also begins while most rows are dead and no sweep fits.
 
 Thinning was not enough on real servers. Beside two large disks, a small one ran out of space altogether, since a range goes on while its majority has room. That disk could then not save that the rows had expired.
-So ranges with a voter below its reserve keep only 8 MiB on each server in a retention time (`KeptBudget`), and homes refuse further departures as they do for too many notes.
+So ranges with a voter below its reserve were let keep only 8 MiB on each server in a retention time. That [was a regression](one-full-voter-refuses-moves.md), and has been taken out.
 
 Two other ways were rejected. To keep no rows near a full disk would lose movers from snapshots again. And a follower that dropped entries to save its room would never learn that the rows had expired.
 
-Still open: a disk that runs out of space altogether stays so. A checkpoint then waits on the store's thread, and no thinning can begin or be committed behind it. With a reserve of 30 MiB that still struck one of three
-real servers in two of four runs. What took the reserve was not established: writes under way, a merge, or a thinning's own result. Left to try: commit thinnings and free runs while a checkpoint waits.
-A disk on which not even the smallest thinned run fits waits for the operator too.
+A disk that ran out of space altogether still stayed so, which struck one of three real servers in two of four runs. The same later fix mends that.
 
 ## Cost
 
-A full disk takes one small log entry for each round of forgetting. While it changes, it is read for up to a fifth of the time. While one voter is full, a burst of large moves is refused as `overloaded`, and so are deletes in its ranges, for up to the retention time.
+A full disk takes one small log entry for each round of forgetting. While it changes, it is read for up to a fifth of the time.
 
 ## Test
 
-`SnapshotMoversScenarioTest.keptRowsAlsoGoWhileTheDisksAreFull`; in `FullDiskTest`, `aDiskThatDeadRowsHaveFilledGetsItsRoomBack`, `deadRowsGoThoughNoSweepFits` and `thinningChangesNoRow`;
-`FullFollowerScenarioTest.aBurstOfMovesWaitsRatherThanFillItWithKeptRows`. On three real servers with volumes of 240 MiB, one stayed at 1 MiB free without the fix. With it a majority came back by itself in all four runs, two of them with one volume of 240 MiB beside two of 900.
-`FullDiskTest.aDiskWithNoSpaceAtAllGetsItsRoomBack` is expected to fail.
+`SnapshotMoversScenarioTest.keptRowsAlsoGoWhileTheDisksAreFull`; in `FullDiskTest`, `aDiskThatDeadRowsHaveFilledGetsItsRoomBack`, `deadRowsGoThoughNoSweepFits` and `thinningChangesNoRow`.
+On three real servers with volumes of 240 MiB, one stayed at 1 MiB free without the fix. With it a majority came back by itself in all four runs, two of them with one volume of 240 MiB beside two of 900.
