@@ -27,18 +27,19 @@ The first version still left real servers full. The scrub, which remembers its p
 
 Rejected: a floor of space that checkpoints may not use. It would stop elections on a disk that something else has nearly filled.
 
-Still open: a disk with no space in which no run can be thinned. Live items may have filled it, whose deletes it then cannot save. Or not even the smallest result fits, or the server is restarted and its start does not fit. Not tried: thinning before the start is settled.
+Still open: a disk with no space in which no run can be thinned. Live items may have filled it, whose deletes it then cannot save. Or not even the smallest result fits, or the server is restarted and its start does not fit. Not tried: thinning before the start is settled, when the commit that it would rely on is not known to be durable.
 
 ## Cost
 
-A burst can now take a lone small disk to no space. Its ranges' writes were then slow for 5 to 10 s, until their leaders stopped waiting for it, and it stayed behind until the rows had expired.
+A burst more often takes a lone small disk to no space. Its ranges' writes were then slow for 5 to 10 s, until their leaders stopped waiting for it, and it stayed behind until the rows had expired. One or two writes in a run failed as `unavailable` while it still led their ranges, as before.
 
 The old file of a thinned run is freed at once, not in pieces. And if both copies of the manifest lose their last commits, `recover` no longer sees a run that was thinned since as missing, though it lacks the rows that those commits overrode.
 
 ## Test
 
 In `FullFollowerScenarioTest`, `movesAndDeletesGoOnBesideIt` and `withNoSpaceItsKeptRowsExpireUnlessItIsAlone`; `FullDiskTest.rowsThatAreGivenUpMakeRoomForWorkThatWaits`; `ScrubTest.itGoesOnWhenTheRunThatItIsInHasBeenThinned`.
-`FullDiskTest.aDiskWithNoSpaceAtAllGetsItsRoomBack` is still expected to fail.
+In `FullDiskTest`, `aDiskWithNoSpaceAtAllGetsItsRoomBack` and `rowsThatAreGivenUpMakeRoomForAStart` are expected to fail.
 
 Three real servers took moves of 200 KB items, with one volume of 240 MiB beside two of 1,200. Before, 16 writes were refused as `overloaded`, and the small disk stayed at 0.2 MiB free.
-Now none was, in three runs, of which one restarted the full server. Its room came back each time, and every item was right with another server killed. So it was with three volumes of 240 MiB.
+Now none was, in five runs, of which one had items of 8 KB. In four the room came back, once across a restart, and every item was right with another server killed. So it was with three volumes of 240 MiB.
+In the fifth the full server was killed at 0.4 MiB free. Moves and deletes went on without it, but its start did not fit, and it stayed full.

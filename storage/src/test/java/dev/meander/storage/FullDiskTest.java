@@ -206,6 +206,28 @@ class FullDiskTest {
         }
     }
 
+    @Test
+    void rowsThatAreGivenUpMakeRoomForAStart() throws IOException {
+        Changes rows = new Changes();
+        for (int row = 0; row < 2000; row++) {
+            rows.putRow(new Key(row, 0), new byte[1], new byte[10_000]);
+        }
+        rows.putRecord(1, new byte[4 << 20]);
+        rows.estimateLive(2000, 20_000_000);
+        Path node = volume.resolve("node");
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            driver.checkpoint(rows);
+        }
+        Files.deleteIfExists(node.resolve("ballast"));
+        leaveFree(2 << 20);
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            driver.disk.giveUp((_, _) -> true, 0);
+
+            boolean started = driver.runUntil(() -> !driver.disk.awaitsRoom(), Duration.ofSeconds(3));
+            KnownIssue.shows("room", () -> assertThat(started).as("room").isTrue());
+        }
+    }
+
     /** Overwrites, deletions, erased spans and culls all override rows here, also those of slices. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
