@@ -334,6 +334,85 @@ class SnapshotMoversScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    /** Only the servers of Paris are left, so the new range's first copy replaces the other two. */
+    @ParameterizedTest
+    @CsvSource({"0, 6", "1, 6", "2, 6", "0, 2500", "1, 2500"})
+    void itDoesSoThoughItsServerMustTakeTheNewRange(int whole, int bikes) {
+        arrange(false);
+        IntStream.range(BIKES, bikes)
+                .forEach(number -> stage.client.write(List.of(Edit.put(bike(number), PARIS)), _ -> {}));
+        stage.world.runFor(3 * SECONDS);
+        Map<Name, Hit> before = everything();
+        IntStream.range(0, bikes)
+                .forEach(number -> stage.client.write(List.of(Edit.put(bike(number), SYDNEY)), _ -> {}));
+        stage.world.runFor(3 * SECONDS);
+        leaveOnlyParis();
+        late.stream().filter(machine -> !machine.equals(late.get(whole))).forEach(this::loseKeptRows);
+
+        assertThat(new Operator(stage.cluster).recover().setBack().count()).isEqualTo(bikes);
+        assertThat(everything())
+                .containsOnlyKeys(before.keySet())
+                .allSatisfy((name, hit) -> assertThat(hit.item().value())
+                        .isEqualTo(before.get(name).item().value()));
+    }
+
+    /** They do not fit in one reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void itDoesSoHoweverLargeTheyAre(int whole) {
+        arrange(false);
+        sendCratesAway();
+        leaveOnlyParis();
+        late.stream().filter(machine -> !machine.equals(late.get(whole))).forEach(this::loseKeptRows);
+
+        assertThat(new Operator(stage.cluster).recover().setBack().count()).isEqualTo(CRATES);
+        assertThat(everything()).hasSize(CRATES);
+    }
+
+    @Test
+    void aReplicaThatHasMissedTheMovesGivesItsRowsInTheirPlace() {
+        arrange(false);
+        late.getLast().stop(true);
+        stage.world.runFor(3 * SECONDS);
+        moveAll();
+        leaveOnlyParis();
+        late.subList(0, 2).forEach(this::loseKeptRows);
+
+        assertThat(new Operator(stage.cluster).recover().setBack().count()).isEqualTo(BIKES);
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itGivesNoneOfALayerThatHasBeenDroppedSince(boolean homesAreLost) {
+        arrange(homesAreLost);
+        moveAll();
+        stage.world.runFor(3 * SECONDS);
+        late.getLast().stop(true);
+        stage.client.drop(IntStream.range(0, BIKES).mapToObj(Stage::bike).toList(), () -> {});
+        stage.world.runFor(6 * SECONDS);
+        leaveOnlyParis();
+
+        new Operator(stage.cluster).recover();
+
+        assertThat(everything()).isEmpty();
+    }
+
+    /** Its servers restart, and wait for the others. */
+    private void leaveOnlyParis() {
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.running().forEach(machine -> machine.stop(true));
+        stage.cluster.network.setCensor(message -> message);
+        late.forEach(Machine::start);
+        stage.world.runFor(30 * SECONDS);
+    }
+
+    /** As a copy that writes have outrun leaves a replica. */
+    private void loseKeptRows(Machine machine) {
+        assertThat(machine.drive.image.rows(Span.GROUND).keySet().removeIf(row -> KeptRows.isKept(row.name)))
+                .isTrue();
+    }
+
     /** No home knows of the drop, and the older copies of Paris still keep the rows. */
     @Test
     void aDroppedItemDoesNotComeBackFromTheKeptRowOfAnOlderCopy() {

@@ -82,7 +82,7 @@ final class LentRows {
         };
     }
 
-    private static byte[] newer(byte[] one, byte @Nullable [] other) {
+    static byte[] newer(byte[] one, byte @Nullable [] other) {
         return other != null && Rows.version(other, 0) > Rows.version(one, 0) ? other : one;
     }
 }

@@ -1,5 +1,7 @@
 package dev.meander.server.recovery;
 
+import static java.util.Comparator.comparingLong;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
@@ -9,6 +11,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
@@ -16,13 +19,19 @@ import dev.meander.server.range.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +134,37 @@ final class Rebuild {
      */
     long floor() {
         return floor;
+    }
+
+    /** By the key that each should keep a row at. Only an item's last such note counts, since a recovery wants no other. */
+    NavigableMap<Key, List<Place>> notesWithoutRows(Span span) {
+        Map<ByteString, Place> last = new LinkedHashMap<>();
+        RowTable kept = new RowTable();
+        held.copyOf(span).passAll((key, name, value) -> {
+            if (isKept(key, name)) {
+                kept.putRow(key, name, value);
+            } else if (Span.GROUND.contains(key) && !GroundRows.isItem(name)) {
+                GroundRows.forEachNote(key, value, (note, origin) -> {
+                    if (origin != null && span.contains(origin)) {
+                        Place place = Place.newBuilder()
+                                .setName(note.getName())
+                                .setCell(origin.cell())
+                                .setVersion(note.getVersion())
+                                .build();
+                        last.merge(note.getName(), place, BinaryOperator.maxBy(comparingLong(Place::getVersion)));
+                    }
+                });
+            }
+        });
+        NavigableMap<Key, List<Place>> lacking = new TreeMap<>();
+        for (Place note : last.values()) {
+            ItemName name = ItemName.of(note.getName());
+            Key key = name.groundKey(note.getCell());
+            if (kept.take(key, KeptRows.rowName(name, note.getVersion())) == null) {
+                lacking.computeIfAbsent(key, _ -> new ArrayList<>()).add(note);
+            }
+        }
+        return lacking;
     }
 
     /** Gives the reader the rows of a wanted span, until a page has ended and {@code enough} holds. */

@@ -186,7 +186,10 @@ public final class RecoveryService {
                 revive.getSource(),
                 staged::fail,
                 (shelf, copy) -> new Rebuild(replicas.states(), shelf, copy, spans, lent, staged::fail)
-                        .open(built -> staged.write(built, written)));
+                        .open(built -> staged.write(
+                                built,
+                                i -> new KeptElsewhere(services, this::handle, built, ranges.get(i), staged::fail),
+                                written)));
     }
 
     private boolean areFounded(List<RangeDescriptor> ranges) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Writes what a {@link Rebuild} gives to this server's disk, where it counts for nothing until the ranges are founded. */
 final class StagedRanges {
@@ -28,8 +29,11 @@ final class StagedRanges {
         this.failed = failed;
     }
 
-    /** The rebuild must be of the same spans. */
-    void write(Rebuild rebuild, Runnable durable) {
+    /**
+     * @param rebuild must be of the same spans
+     * @param pages gives the rows of the span with that index
+     */
+    void write(Rebuild rebuild, IntFunction<KeptElsewhere> pages, Runnable durable) {
         int next = stages.size();
         if (next == spans.size()) {
             for (int i = 0; i < next; i++) {
@@ -47,9 +51,9 @@ final class StagedRanges {
         }
         stages.add(replicas.stage(spans.get(next)));
         RangeMeta.Builder counts = RangeMeta.newBuilder();
-        write(rebuild, spans.get(next), counts, () -> {
+        write(pages.apply(next), spans.get(next), counts, () -> {
             metas.add(counts.build());
-            write(rebuild, durable);
+            write(rebuild, pages, durable);
         });
     }
 
@@ -75,18 +79,18 @@ final class StagedRanges {
         fail("its disk is too full for it to take part. Free some space there, and run this again");
     }
 
-    private void write(Rebuild rebuild, Span keys, RangeMeta.Builder meta, Runnable durable) {
+    private void write(KeptElsewhere pages, Span keys, RangeMeta.Builder meta, Runnable durable) {
         if (keys.isEmpty()) {
             stages.getLast().finish(durable, this::full);
             return;
         }
-        rebuild.page(keys, (page, rest) -> {
+        pages.page(keys, (page, rest) -> {
             Changes rows = new Changes();
             page.passAll((key, name, value) -> {
                 rows.putRow(key, name, value);
                 count(key, name, value, meta);
             });
-            stages.getLast().add(rows, () -> write(rebuild, rest, meta, durable), this::full);
+            stages.getLast().add(rows, () -> write(pages, rest, meta, durable), this::full);
         });
     }
 

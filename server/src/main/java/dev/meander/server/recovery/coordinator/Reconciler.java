@@ -179,7 +179,10 @@ final class Reconciler {
                                                         .addAllNotes(batch)))
                                 .thenApply(page -> {
                                     page.getFoundList().forEach(rescue::add);
-                                    page.getFoundList().forEach(row -> missing.remove(row.getName()));
+                                    // Revived ground may have taken an older row in place of one that it lacked.
+                                    page.getFoundList().stream()
+                                            .filter(row -> !revived.contains(StepService.keyOf(row)))
+                                            .forEach(row -> missing.remove(row.getName()));
                                     return page;
                                 }))
                 .thenCompose(_ -> rescue.searchKept(missing.values().stream()
