@@ -433,6 +433,91 @@ class DropScenarioTest {
         assertEmptied(stage);
     }
 
+    /** The second run finds that home empty, and its damaged copy erased. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesSoThoughTheFirstRunIsInterrupted(boolean hasCut) {
+        Stage stage = withHeldUpDrop();
+        patchAll(stage);
+        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
+        if (hasCut) {
+            loseErasures(stage, _ -> true);
+        }
+        passRetention(stage);
+        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
+        recoverInTwoRuns(stage);
+        assertEmptied(stage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasPutAfterTheCutStaysThoughTheFirstRunIsInterrupted(boolean cutIsOnlyLogged) {
+        Stage stage = withHeldUpDrop();
+        patchAll(stage);
+        cutLate(stage, cutIsOnlyLogged);
+        IntStream.range(0, BIKES / 2).forEach(number -> stage.put(bike(number), stage.town.place()));
+        stage.world.runFor(World.SECONDS);
+        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
+        recoverInTwoRuns(stage);
+        stage.world.runFor(15 * World.SECONDS);
+
+        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
+                .map(hit -> Name.of(hit.item()))
+                .filteredOn(name -> name.layer().equals("bikes"))
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, BIKES / 2).mapToObj(Stage::bike).toList());
+    }
+
+    @Test
+    void itDoesSoThoughTheDamagedCopyHasItsCutOnlyInTheLog() {
+        Stage stage = withHeldUpDrop();
+        patchAll(stage);
+        cutLate(stage, true);
+        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
+        new Operator(stage.cluster).recover();
+        assertEmptied(stage);
+    }
+
+    /** That log may be a deposed leader's, whose entries are later than the true cut and the puts after it. */
+    @Test
+    void itDoesSoThoughThePatchesAreOnlyThereToo() {
+        Stage stage = withHeldUpDrop();
+        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
+        passRetention(stage);
+        stage.cluster.machines.get(5).drive.checkpointsHang = true;
+        patchAll(stage);
+        loseErasures(stage, _ -> true);
+        stage.world.runFor(10 * World.SECONDS);
+        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
+    /** The drop reaches the distant home at last, and no ground. */
+    private static void cutLate(Stage stage, boolean onlyInTheLastLog) {
+        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
+        passRetention(stage);
+        stage.cluster.machines.get(5).drive.checkpointsHang = onlyInTheLastLog;
+        loseErasures(stage, _ -> true);
+        stage.world.runFor(10 * World.SECONDS);
+    }
+
+    private static void recoverInTwoRuns(Stage stage) {
+        stage.cluster.network.setCensor(
+                message -> message.getRecovery().hasHold() ? Message.getDefaultInstance() : message);
+        Operator.Run first = new Operator(stage.cluster).begin(true);
+        stage.cluster.await("the new ranges", 120, () -> first.hasSaid("Holding writes"));
+        first.interrupt();
+        loseSteps(stage, _ -> false);
+        stage.world.runFor(10 * World.SECONDS);
+        new Operator(stage.cluster).recover();
+    }
+
     /** Nothing tells these items from ones that were put after that home's cut. */
     @Test
     void itDoesSoThoughNoCopyOfThatHomeIsLeft() {
@@ -448,15 +533,20 @@ class DropScenarioTest {
                 () -> assertThat(left).as("bikes that are left").isZero());
     }
 
-    /** Both homes lose their majority, and the last disk of the distant one is harmed. */
     private static void recoverWithLastDisk(Stage stage, Consumer<Machine> harm) {
-        List<Machine> machines = stage.cluster.machines;
         passRetention(stage);
+        leaveLastDisk(stage, harm);
+        new Operator(stage.cluster).recover();
+    }
+
+    /** Both homes lose their majority, and the last disk of the distant one is harmed. */
+    private static void leaveLastDisk(Stage stage, Consumer<Machine> harm) {
+        List<Machine> machines = stage.cluster.machines;
         Stream.of(0, 1, 3, 4, 5).map(machines::get).forEach(machine -> machine.stop(true));
         harm.accept(machines.get(5));
+        machines.get(5).drive.checkpointsHang = false;
         machines.get(5).start();
         loseSteps(stage, _ -> false);
-        new Operator(stage.cluster).recover();
     }
 
     @Test

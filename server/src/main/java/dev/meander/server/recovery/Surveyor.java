@@ -12,10 +12,13 @@ import dev.meander.server.base.Services;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
+import dev.meander.server.home.HomeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.SavedState;
+import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Command;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Cut;
 import dev.meander.wire.DropStep;
@@ -105,13 +108,24 @@ final class Surveyor {
         done.accept(survey);
     }
 
-    /** Those that its log may make have no version. */
-    private static List<Cut> cutsOf(ReplicaRecord record, Tail tail) {
+    /** With those that its log may make. */
+    private List<Cut> cutsOf(ReplicaRecord record, Tail tail) {
         Stream<Cut> logged = tail.commands().stream()
                 .filter(command -> command.hasDrop() && command.getDrop().getKind() == DropStep.Kind.CUT)
-                .map(command ->
-                        Cut.newBuilder().setDrop(command.getDrop().getDrop()).build());
+                .map(command -> leastCut(record, command.getDrop()));
         return Stream.concat(record.getMeta().getCutsList().stream(), logged).toList();
+    }
+
+    /**
+     * The true version depends on the lost rows, and the entry may be a deposed leader's, whose clock is past it. But any
+     * first cut is above what the copy has applied. A repeat gets no version, unless the copy remembers the cut.
+     */
+    private Cut leastCut(ReplicaRecord record, DropStep step) {
+        HomeState home = (HomeState) replicas.states().create(Wire.span(record.getRange()), record.getMeta());
+        home.apply(Command.newBuilder().setDrop(step.toBuilder().clearClock()).build(), new Changes());
+        return home.report(step.getDrop()).getCut().toBuilder()
+                .setDrop(step.getDrop())
+                .build();
     }
 
     /** @param records the copy's own, and those that its log absorbs */

@@ -68,6 +68,11 @@ final class Founder {
                 .build();
     }
 
+    /** Of every range that it founds. */
+    long generation() {
+        return model.getGeneration();
+    }
+
     /** Every server must have been fenced for the plan, and the census taken after that. */
     CompletableFuture<Void> revive(Plan plan, Lending lending) {
         Map<Copy, Revive.Builder> fromCopies = new LinkedHashMap<>();

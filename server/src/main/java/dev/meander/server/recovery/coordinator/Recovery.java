@@ -202,8 +202,9 @@ public final class Recovery {
         }
         return fence(state, consent).thenCompose(fenced -> {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
-            return new Founder(session, fenced.census)
-                    .revive(fenced.plan, new Lending(session, fenced.plan, report.harms, passBytes / 4))
+            Founder founder = new Founder(session, fenced.census);
+            fenced.plan.damagedHomes().forEach(copy -> report.harms.addDamagedHome(copy, founder.generation()));
+            return founder.revive(fenced.plan, new Lending(session, fenced.plan, report.harms, passBytes / 4))
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> mend(fenced))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
@@ -461,7 +462,7 @@ public final class Recovery {
                 session,
                 held(),
                 report.harms.badBlocks(),
-                new UnfinishedDrops(state.plan.damagedHomes()),
+                new UnfinishedDrops(report.harms.damagedHomes()),
                 items / 2,
                 passBytes,
                 progress);

@@ -6,6 +6,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
@@ -58,7 +59,7 @@ final class UnfinishedDrops {
      */
     private record Missed(long upTo, List<Drop> unseen) {}
 
-    /** @param damagedHomes what is left of the homes that this run has founded empty */
+    /** @param damagedHomes see {@link Harms#damagedHomes} */
     UnfinishedDrops(List<Copy> damagedHomes) {
         this.damagedHomes = damagedHomes;
     }
@@ -156,9 +157,12 @@ final class UnfinishedDrops {
                 .orElse(0);
     }
 
+    /** Those that the item's present home has taken the place of. An earlier one may have cut since. */
     private List<Copy> damagedCopiesOf(ItemName name) {
+        long epoch = Ids.epochOf(ranges.at(name.homeKey()).getRange().getRange().getGeneration());
         return damagedHomes.stream()
                 .filter(copy -> Wire.span(copy.getRange()).contains(name.homeKey()))
+                .filter(copy -> Ids.epochOf(copy.getGeneration()) == epoch)
                 .toList();
     }
 
