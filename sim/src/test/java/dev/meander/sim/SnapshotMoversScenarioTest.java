@@ -382,6 +382,49 @@ class SnapshotMoversScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
+    @Test
+    void itsRowGivesWayToAKeptOneThatIsSetAside() {
+        arrange(false);
+        late.getLast().stop(true);
+        assertThat(stage.client
+                        .writeNow(new Edit(bike(0), PARIS, 99, Condition.NONE))
+                        .error())
+                .isNull();
+        stage.world.runFor(3 * SECONDS);
+        Hit last = everything().get(bike(0));
+        moveAll();
+        stage.world.runFor(2 * SECONDS);
+        snapshot(List.of(late.get(1)));
+        stage.put(bike(BIKES), PARIS);
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.running().forEach(machine -> machine.stop(true));
+        snapshots.forEach(Machine::restore);
+        late.get(1).drive.setAside();
+        late.get(1).expectRebuild();
+        leaveOnlyParis();
+        loseKeptRows(late.getFirst());
+
+        new Operator(stage.cluster).recover();
+
+        assertThat(everything().get(bike(0)).item().value())
+                .isEqualTo(last.item().value());
+    }
+
+    /** A kept row can lie only at the key of its note. */
+    @Test
+    void itGivesThemThoughTheyAreAtAnEarlierPlace() {
+        arrange(false);
+        late.getLast().stop(true);
+        IntStream.range(0, BIKES).forEach(number -> stage.put(bike(number), new Point(48.851, 2.35)));
+        moveAll();
+        leaveOnlyParis();
+        late.subList(0, 2).forEach(this::loseKeptRows);
+        new Operator(stage.cluster).recover();
+
+        Map<Name, Hit> left = everything();
+        KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itGivesNoneOfALayerThatHasBeenDroppedSince(boolean homesAreLost) {
