@@ -10,8 +10,10 @@
 
 Its damaged copies do tell, since cuts are in the manifest and the log, not in blocks. The survey now lists them. With no cut for the drop the home counts as not reached, as a sound copy would. With one, the items up to it are deleted.
 
-Founding the home with those cuts would outlast an interrupted run. But they would lie above its mark, which must stay 0 so that it denies no item.
+Founding the home with those cuts would outlast an interrupted run. But they would lie above its mark, which must stay 0 so that it denies no item. So the servers save them with the lists of harmed items, for the generation that is founded. On real processes, a run that was killed after the founding had left all 600 patched items, and now leaves none.
 
-**Cost.** The drop, which is in doubt, still spares what was written since it began if no copy of the home is left, if its cut is only in the damaged copy's log, whose versions depend on the lost rows, or if the run that founded the home was interrupted. A repeat takes those items.
+A cut that is only in the damaged copy's log has no known version, since that depends on the lost rows. It now takes all that the copy had applied, which is below any first cut. The entry's clock would take more, but a deposed leader may have logged it after the true cut and the puts that followed. This was seen only in the simulator, where 15 of 40 items had stayed.
 
-**Test.** `DamagedHomeScenarioTest`, and in `DropScenarioTest` `itDoesSoThoughTheLastCopyOfThatHomeIsDamaged` and `itDoesSoIfThatHomeHasCutSince`. `itDoesSoThoughNoCopyOfThatHomeIsLeft` is an expected failure.
+**Cost.** The drop, which is in doubt, still spares what was written since it began if no copy of the home is left, and what a damaged copy had not applied if its cut is only in its log. A repeat takes those items.
+
+**Test.** `DamagedHomeScenarioTest`, and in `DropScenarioTest` `itDoesSoThoughTheLastCopyOfThatHomeIsDamaged` and the tests after it. `itDoesSoThoughNoCopyOfThatHomeIsLeft` and `itDoesSoThoughThePatchesAreOnlyThereToo` are expected failures.

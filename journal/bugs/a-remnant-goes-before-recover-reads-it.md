@@ -8,8 +8,14 @@
 
 **Fix.** A remnant stays while a recovery holds the range that has taken its place (`Remnants.wholeElsewhere`). `Founder` prefers voters that have no other copy of the ground. Either alone left the test failing.
 
-**Open.** Where the zones leave no other server, as in a cluster of three, that copy is still overwritten.
+**Where no other server is left,** as in a cluster of three, that copy was still overwritten. A model that was fixing `recover` showed it on real processes: the best copy had been sent twice within a minute, and so lacked most kept rows. All 120 items that had moved were gone, and none without those two copies.
 
-**Cost.** Its room on the disk is freed only when the recovery ends.
+The founding server now finds the notes whose rows its copy lacks, and searches the disks of the new range's voters before it writes the range (`KeptElsewhere`). All 120 stayed. It fetches a page at a time. Lending the rows as for a bad block was weighed first, but a server [holds all that is lent](loans-exhaust-the-heap.md) in memory, and a copy lacks kept rows only when there were many.
 
-**Test.** `SnapshotMoversScenarioTest.anyReplicaGivesTheKeptRowsThatTheOthersLack` failed in two cases of three. It was not run on real processes.
+A voter that has missed the move gives the item's own row at that key. That row may be older than a kept one in a set-aside folder, which the comparison used to seek only if the leader had none. On revived ground it now always does.
+
+**Open.** The best copy and all others lack the kept row, and a lagging voter has the item at an earlier place. A kept row lies at its note's key and takes its cell from there, so it cannot stand for that one. Setting the whole replica aside needs a second set of rows at the same keys, which the storage does not have; that was not tried.
+
+**Cost.** A remnant's room on the disk is freed only when the recovery ends. For each lacking row every voter reads one key, and the recovery stops if one of them does not answer the founding server. The comparison reads set-aside folders once more.
+
+**Test.** In `SnapshotMoversScenarioTest`, `anyReplicaGivesTheKeptRowsThatTheOthersLack`, `itDoesSoThoughItsServerMustTakeTheNewRange` and the tests after it. `itGivesThemThoughTheyAreAtAnEarlierPlace` is an expected failure.

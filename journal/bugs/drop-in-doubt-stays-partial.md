@@ -47,4 +47,4 @@ Cluster version 2. A drop in doubt may now delete an item as late as the outage 
 ## Test
 
 `DropScenarioTest.aDropReachesAHomeThatHasForgottenItsTimeAndCutsNoOtherTwice`, `HomeDropTest.aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce`, and the rule `drop-renewed` of `sim/mutate`.
-The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `HomeRestoreTest.aBackdatedCutEndsItButNoLaterOne`. `itDoesSoThoughManyLayersWereDroppedMeanwhile` is the expected failure of what is left.
+The tests beside it that run a recovery, and the rules `drop-tracked`, `drop-backdated` and `drop-set-back`. `HomeRestoreTest.aBackdatedCutEndsItButNoLaterOne`. `itDoesSoThoughManyLayersWereDroppedMeanwhile` and `itReachesThatHomeAtClusterVersionOneToo` are the expected failures of what is left.

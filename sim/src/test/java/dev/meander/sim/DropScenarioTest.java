@@ -242,6 +242,23 @@ class DropScenarioTest {
                 .containsExactly(spared.id());
     }
 
+    /** There a home keeps no trace of a cut that it has forgotten, so it cannot tell a late drop from a repeat. */
+    @Test
+    void itReachesThatHomeAtClusterVersionOneToo() {
+        Stage stage = withDistantHome(Stage.atVersion(1, 1, 6, Map.of()));
+        loseSteps(stage, _ -> true);
+        assertThat(call(stage, client -> client.dropLayer("bikes"))).isCompletedExceptionally();
+        patchAll(stage);
+        passRetention(stage);
+        loseSteps(stage, _ -> false);
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
     @Test
     void aDropWhoseOwnHomeIsLostAndRecoveredIsWholeOrNothing() {
         Stage stage = withDistantHome(1);
@@ -761,7 +778,10 @@ class DropScenarioTest {
 
     /** Some bikes have their home on servers that have no part in running the layer's drops. */
     private static Stage withDistantHome(long seed) {
-        Stage stage = new Stage(seed, 6, Map.of());
+        return withDistantHome(new Stage(seed, 6, Map.of()));
+    }
+
+    private static Stage withDistantHome(Stage stage) {
         stage.populate(BIKES);
         Key own = LayerNames.homeKey("bikes");
         List<Key> keys = IntStream.range(0, BIKES)

@@ -80,7 +80,7 @@ final class KeptElsewhere {
 
     private void search(Span keys, Runnable done) {
         fetched.deleteRows(Span.GROUND);
-        searched = Iterables.get(lacking.tailMap(keys.start()).keySet(), KEYS_PER_SEARCH, keys.end());
+        searched = requireNonNull(Iterables.get(lacking.tailMap(keys.start()).keySet(), KEYS_PER_SEARCH, keys.end()));
         List<Place> notes = lacking.subMap(keys.start(), searched).values().stream()
                 .flatMap(List::stream)
                 .toList();
