@@ -59,3 +59,24 @@ A model fixing expiry worked that design through, and did not build it.
 - Survivors that are paused as the outage begins still take their time for confirmed when they wake, so their first deadlines would not be provisional.
 
 So it narrows the bug, and makes items late on a far commoner fault. By the two histories above, no rule keeps both the promise of never early and that of under 5 s late while it takes such puts.
+
+## Attempts
+
+A model then built both ways out, and landed neither. Three of five servers are out, the other two are paused for 30 s, and 30 items are put before the three return. Each case ran with ten seeds in the simulator.
+
+**Set the time back.** The control range's leader remembers the time that it gave out during the outage. When most servers return with a later one, it logs the difference as a leap. `norIfAllAre` passed.
+Items with 15 s to live still went 12 s early in eight runs, since a returning server led their home half a second before it was told. So a home's new leader was made to delete nothing until it had been told the time.
+`ZoneOutageScenarioTest`, `PausedTimeScenarioTest` and `ExpiryScenarioTest` then had no other failure, and further cases gave this:
+
+| Case | Without it | With it |
+|---|---|---|
+| The three return, together or one first | About 25 s early | None early. All older items are 30 s late. |
+| The control range's leader dies or hands over within 1.2 s of that | About 25 s early | The same: the next leader knows nothing of the outage. |
+| The three return during the pause | On time | Older items are over 40 s late in eight runs. |
+| Two with the control range are cut off from three that keep running, and are paused for 300 s. Nothing is put. | At most 12 s late | 300 s late in every run |
+
+The last row is why it was undone. Two machines' clocks would set the whole cluster's time back, by any amount, where no item was at risk, and early deletes would remain.
+By the code, a home whose leader changed would also delete nothing while the control range is down.
+
+**Refuse the put** while no more than half of the servers are up. `norIfAllAre` then has no item to lose. Six other cases of `ZoneOutageScenarioTest` failed, four of them with no pause at all:
+the loss of one large zone refuses every write with `ttl_s`, though each range has its majority.

@@ -15,6 +15,15 @@ stopped disks know of the writes. In the second history the cluster must serve, 
 | Waiting for a word from the old addresses | After a move nobody is there. |
 | An option that allows a move | It asks the operator whether this is the newest folder, as `--join` with a live server already does. Every cluster whose addresses all change, as a local one's do, would stop. |
 
+**Attempts.** A model built two rules into `RollbackDetector`, by which a disk at a new address waits for `meander vouch` unless a peer that ran throughout has seen it stop. Both turned the missing writes into an error, and both were undone.
+
+| The disk waits | What failed |
+|---|---|
+| Always | A whole cluster no longer moved to new addresses (two cases of `MembershipScenarioTest`), and a staging cluster on copies never served. So did the case below. |
+| Only if another voter has moved too, and some peer has not | The second history: all four lose power, and three come back with their own disks at new addresses, as under DHCP. After a minute all three still waited, and searches failed. |
+
+So the narrower rule trades an operator's mistake for an outage after an ordinary fault. And the same old copies pass it if they start at the originals' addresses.
+
 It is the loss of all three replicas' disks, which no promise survives, but without an error.
 
-**Test.** The expected failure `CopiedFolderScenarioTest.copiesThatAreToldToJoinALiveServerHideNoWrite`.
+**Test.** The expected failure `CopiedFolderScenarioTest.copiesThatAreToldToJoinALiveServerHideNoWrite`, and for the second history `mostServersMayMoveWhileAllAreDown`.

@@ -110,6 +110,19 @@ class CopiedFolderScenarioTest {
     }
 
     @Test
+    void mostServersMayMoveWhileAllAreDown() {
+        cluster.machines.forEach(machine -> machine.stop(true));
+        List<Machine> moved = copies(List.of("s1:7000", "s2:7000", "s3:7000", "n4:7000"));
+        cluster.machines.getLast().start();
+        moved.forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        SimClient.Result result = stage.client.readNow(Question.search(stage.town.whole()));
+        assertThat(result.error()).isNull();
+        assertThat(result.hits()).hasSize(10);
+    }
+
+    @Test
     void theOldFolderOfAServerThatHasMovedStops() {
         Machine old = cluster.machines.getLast();
         old.stop(false);
