@@ -20,18 +20,21 @@ A twin: neither the code nor the terms covered bad blocks, so a copy that decaye
 
 At first the servers kept it only in memory, so a restart was enough to lose it. It is now in the record of the remnants, where 0.3.0 passes over it.
 
-**What stays open.** The run has no `--plan`, is on another machine, and every server that the look reached is away or wiped. Each byte within its reach is then as it would be had nobody looked,
-so it cannot refuse in the one case and go on in the other. What is left is to refuse in both:
+That left a run on another machine, with every server that the look reached away or wiped. Each byte within its reach is then as it would be had nobody looked, so it must refuse in both cases or in neither.
+We first chose neither, for the sake of scripts that never look. A model auditing the known issues pointed out that this was a choice. Now a run that finds no look gives up no silent disk.
 
-| Refuse a run that finds no look | Why not |
+| Weighed | Why not |
 |---|---|
-| Always, or whenever a disk is silent | `recover --accept-loss` alone is how 0.3.0 ends a lost majority, and most scripts that tested it do just that. They would stop in the middle of an outage. |
-| Unless some server has run since before the loss | That stops the same scripts after any restart, and still misses a survivor that was cut off during the look. |
-| Only if a server is silent and no empty one has taken its address | The narrowest rule that saves every copy which could still return. But a dead machine is the usual reason for a recovery, so those scripts stop there too. |
+| Always ask for `--plan` | It stops scripts that follow the steps of 0.3.0, which has no such option. |
+| Refuse every run that finds no look | A restore from snapshots is documented without one. All its disks answer, so a look would be on them. |
+| Go on if some server has run since before the loss | It may have been cut off during the look. |
+| Go on if an empty server has taken the silent disk's address | That is also how a volume that was not mounted looks. |
 
-So a fix is possible, and we chose those scripts over it. A look's last line gives the command with `--plan`, which holds in every case.
+A run is held to the looks that it finds. If a later look has left no trace within reach, the run may so lose what an earlier one showed. Only `--plan` names one look.
 
-**Cost.** A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
+**Cost.** A script that runs `recover --accept-loss` with a disk lost, and never looks, now stops with nothing changed. The steps of 0.3.0 have the look, so one that follows them goes on.
+A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
 
-**Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`, and the expected failure
-`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`.
+**Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`,
+`aRunIsHeldToALookOfWhichNoTraceIsWithinReach` and `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
+and the refusal in `aFounderThatIsGivenUpJoinsAgainThoughItWasToldOfNoOtherServer`. In the other simulated runs the operator starts with a look that showed every disk as silent, so that their timing stays as it was.

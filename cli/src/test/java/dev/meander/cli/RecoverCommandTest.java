@@ -78,6 +78,7 @@ class RecoverCommandTest {
         cluster.jvmFlags(List.of("-Xmx128m"));
         cluster.names().forEach(cluster::startNode);
 
+        on("recover").ok();
         JsonNode done = on("recover", "--accept-loss", "--json").ok().json();
 
         assertThat(done.at("/items_lost/count").asLong()).isZero();
@@ -95,6 +96,7 @@ class RecoverCommandTest {
         Files.createDirectories(cluster.folder("n2").resolve("set-aside-1"));
         cluster.names().forEach(cluster::startNode);
 
+        on("recover").ok();
         assertThat(on("recover", "--accept-loss").ok().out())
                 .contains("n1/set-aside-1", "cannot be read, and is not used: n2: set-aside-1", "Recovered");
         assertHolds(rows);
@@ -157,6 +159,8 @@ class RecoverCommandTest {
         signal("-STOP", "n1");
         replaceDisk("n2");
         cluster.startNode("n2");
+        on("recover", "--accept-loss").exits(Exit.UNAVAILABLE, "no look");
+        on("recover").ok();
         on("recover", "--accept-loss").ok();
 
         signal("-CONT", "n1");

@@ -4,7 +4,6 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.meander.client.ClientOptions;
 import dev.meander.server.config.Setting;
@@ -129,9 +128,28 @@ class RecoveryLimitsScenarioTest {
         n2.stop(true);
         n1.wipe();
         List.of(n1, n3).forEach(Machine::start);
-        Throwable refusal = catchThrowable(new Operator(cluster).begin(true)::await);
-        KnownIssue.shows(
-                "the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
+        Operator stranger = stranger();
+        assertThatThrownBy(stranger.begin(true)::await).hasMessageContaining("no look");
+
+        n2.start();
+        stranger.begin(true).await();
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+    }
+
+    @Test
+    void aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed() {
+        List.of(n1, n2).forEach(machine -> machine.stop(true));
+        n1.wipe();
+        List.of(n1, n3).forEach(Machine::start);
+        stranger().look();
+        stranger().begin(true).await();
+        assertThat(served()).containsExactly("b0");
+    }
+
+    private Operator stranger() {
+        Operator stranger = new Operator(cluster);
+        stranger.hasSeenTheWorst = false;
+        return stranger;
     }
 
     private void lookAndLoseTheBestCopy() {

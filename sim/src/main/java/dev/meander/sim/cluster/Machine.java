@@ -24,6 +24,8 @@ import dev.meander.sim.world.SimSetAside;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,6 +37,9 @@ public final class Machine {
 
     public final Computer computer;
     public final SimDisk.Drive drive = new SimDisk.Drive();
+    /** The id of each disk that it has run on. */
+    final Set<Long> disks = new TreeSet<>();
+
     private final World world;
     private final SimNetwork network;
     private final Supplier<ClusterMap> everKnown;
@@ -119,6 +124,7 @@ public final class Machine {
         }
         running = new Running(loop, disk, node);
         node.start();
+        disks.add(node.host().self().getId());
         world.trace(() -> computer + " starts as node " + node.host().self().getId());
         configure(config.settings());
         onStart.accept(this);

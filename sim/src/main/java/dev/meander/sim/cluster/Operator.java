@@ -2,7 +2,9 @@ package dev.meander.sim.cluster;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Looks;
 import dev.meander.server.recovery.coordinator.Recovery;
@@ -31,19 +33,30 @@ public final class Operator {
     /** For its later runs; empty for the addresses of all servers. */
     public List<String> seeds = List.of();
 
+    /** While it has no look of its own, it is held to one that showed every disk as silent and no copy. That takes no simulated time. */
+    public boolean hasSeenTheWorst = true;
+
     private final SimCluster cluster;
     private final World world;
-    private final Files files = new Files(new HashMap<>());
+    private final Files files = new Files();
 
-    private record Files(Map<Long, Look> byCluster) implements Looks.Store {
+    private final class Files implements Looks.Store {
+        private final Map<Long, Look> byCluster = new HashMap<>();
+
         @Override
-        public Look read(long cluster) {
-            return byCluster.getOrDefault(cluster, Look.getDefaultInstance());
+        public Look read(long id) {
+            Look kept = byCluster.getOrDefault(id, Look.getDefaultInstance());
+            if (kept.getCluster() != 0 || !hasSeenTheWorst) {
+                return kept;
+            }
+            Look.Builder worst = Look.newBuilder().setCluster(id).addDamaged(Wire.of(Span.ALL));
+            cluster.machines.forEach(machine -> worst.addAllSilent(machine.disks));
+            return worst.build();
         }
 
         @Override
-        public void write(long cluster, Look look) {
-            byCluster.put(cluster, look);
+        public void write(long id, Look look) {
+            byCluster.put(id, look);
         }
     }
 

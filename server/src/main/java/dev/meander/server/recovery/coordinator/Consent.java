@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the operator has agreed to lose. With the code of a plan that is just what the plan showed. Without one it is no
- * more than the last look showed or, if nobody has looked, the disks that are silent throughout the run; and all ground
- * must keep some copy.
+ * more than the last look showed, and all ground must keep some copy. If no look is found, it is no silent disk: the only
+ * trace of one may be on that disk, beside the best copy.
  */
 final class Consent {
     private static final int CODE_DIGITS = 8;
@@ -84,6 +84,9 @@ final class Consent {
         }
         if (!plan.groundWithoutCopy().spans().stream().allMatch(withoutCopy::covers)) {
             throw refusal("some ground would start empty, since no server that answers has a copy of it", silent);
+        }
+        if (code == null && looks.isEmpty() && !silent.isEmpty()) {
+            throw refusal("disks would be given up, and no look that showed them is within reach", silent);
         }
         Set<Long> atHand = disksOf(census.copies().stream());
         atHand.addAll(census.everyone().keySet());
