@@ -22,6 +22,7 @@ At first the servers kept it only in memory, so a restart was enough to lose it.
 
 That left a run on another machine, with every server that the look reached away or wiped. Each byte within its reach is then as it would be had nobody looked, so it must refuse in both cases or in neither.
 We first chose neither, for the sake of scripts that never look. A model auditing the known issues pointed out that this was a choice. Now a run that finds no look gives up no silent disk.
+The first rule had no exception, and so would stop a restore from snapshots in which a server had set its folder aside by itself. A disk needs no look if its copies are within reach, or if its server answers and no lost range has it.
 
 | Weighed | Why not |
 |---|---|
@@ -36,5 +37,5 @@ A run is held to the looks that it finds. If a later look has left no trace with
 A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
 
 **Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`,
-`aRunIsHeldToALookOfWhichNoTraceIsWithinReach` and `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
+`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`, `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed` and `noLookIsNeededIfEveryCopyIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
 and the refusal in `aFounderThatIsGivenUpJoinsAgainThoughItWasToldOfNoOtherServer`. In the other simulated runs the operator starts with a look that showed every disk as silent, so that their timing stays as it was.

@@ -146,6 +146,17 @@ class RecoveryLimitsScenarioTest {
         assertThat(served()).containsExactly("b0");
     }
 
+    /** As after a restore from snapshots, where servers may set their folders aside by themselves. */
+    @Test
+    void noLookIsNeededIfEveryCopyIsWithinReach() {
+        write(Edit.put(bike(1), PARIS));
+        List.of(n1, n2).forEach(machine -> machine.stop(true));
+        List.of(n1, n2).forEach(machine -> machine.drive.setAside());
+        cluster.machines.forEach(Machine::start);
+        stranger().begin(true).await();
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+    }
+
     private Operator stranger() {
         Operator stranger = new Operator(cluster);
         stranger.hasSeenTheWorst = false;

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the operator has agreed to lose. With the code of a plan that is just what the plan showed. Without one it is no
- * more than the last look showed, and all ground must keep some copy. If no look is found, it is no silent disk: the only
- * trace of one may be on that disk, beside the best copy.
+ * more than the last look showed, and all ground must keep some copy. If no look is found, it is no disk whose copies are
+ * out of reach: the only trace of a look may be on that disk, beside the best copy.
  */
 final class Consent {
     private static final int CODE_DIGITS = 8;
@@ -85,11 +85,13 @@ final class Consent {
         if (!plan.groundWithoutCopy().spans().stream().allMatch(withoutCopy::covers)) {
             throw refusal("some ground would start empty, since no server that answers has a copy of it", silent);
         }
-        if (code == null && looks.isEmpty() && !silent.isEmpty()) {
-            throw refusal("disks would be given up, and no look that showed them is within reach", silent);
-        }
         Set<Long> atHand = disksOf(census.copies().stream());
         atHand.addAll(census.everyone().keySet());
+        if (code == null
+                && looks.isEmpty()
+                && silent.stream().anyMatch(disk -> !atHand.contains(disk) && !isSuperseded(disk, census, plan))) {
+            throw refusal("disks would be given up, and no look that showed them is within reach", silent);
+        }
         for (Look look : looks) {
             if (!look.getSilentList().containsAll(silent)) {
                 throw refusal("more disks would be given up than the last look showed", silent);
@@ -101,6 +103,15 @@ final class Consent {
                 throw refusal("a copy has more bad blocks than the last look showed", silent);
             }
         }
+    }
+
+    /** Its server answers on another disk, and no lost range has it, as when it has set an old copy aside by itself. */
+    private boolean isSuperseded(long disk, Census census, Plan plan) {
+        return census.answers().values().stream()
+                        .anyMatch(survey -> survey.getSelf().getName().equals(session.nameOf(disk)))
+                && plan.revivals().stream()
+                        .map(Plan.Revival::former)
+                        .allMatch(range -> range != null && Wire.replicaOn(range, disk) == 0);
     }
 
     private static boolean isDamagedOnlyIn(SpanSet shown, Plan plan) {
