@@ -157,6 +157,28 @@ class ExpiryScenarioTest {
         assertGoes(stage, 0, began + 60 * SECONDS);
     }
 
+    /** One bad time server reaches the machines in turn, so the wall clocks bound the time only loosely at the restart. */
+    @ParameterizedTest
+    @CsvSource({"4, 2, 86400", "4, 2, -86400", "4, 2, 4", "5, 2, 86400", "3, 1, 86400"})
+    void aRestartAmidALeapMakesItNeitherEarlyNorLate(int servers, int first, int seconds) {
+        Stage stage = new Stage(1, servers, Map.of());
+        List<Machine> all = stage.cluster.machines;
+        long began = stage.world.now();
+        write(stage, 0, null, 60);
+        stage.world.runFor(2 * SECONDS);
+        all.subList(0, first).forEach(machine -> machine.computer.jumpWallClock(seconds * SECONDS));
+        stage.world.runFor(5 * SECONDS);
+        all.forEach(machine -> machine.stop(false));
+        // Of an odd number, those that are back at first disagree.
+        int back = servers - servers % 2;
+        all.subList(0, back).forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+        all.subList(first, servers).forEach(machine -> machine.computer.jumpWallClock(seconds * SECONDS));
+        all.subList(back, servers).forEach(Machine::start);
+
+        assertGoes(stage, 0, began + 60 * SECONDS);
+    }
+
     /** The survivor restarts too, so that only its disk knows of the leap. */
     @ParameterizedTest
     @ValueSource(ints = {1, -1})

@@ -40,7 +40,7 @@ public final class WallClock {
                     earliest + (long) (millis / DRIFT), latest + (long) Math.ceil(millis * DRIFT), laterNanos);
         }
 
-        long width() {
+        public long width() {
             return latest - earliest;
         }
     }

@@ -173,7 +173,9 @@ final class ClockSurvey {
         if (wall == null) {
             return null;
         }
-        Bounds byMost = most(kept, servers, nowNanos);
+        Map<Long, Bounds> steady = new HashMap<>(kept);
+        steady.replaceAll(this::orCarried);
+        Bounds byMost = most(steady, servers, nowNanos);
         Bounds time = leaps.without(
                 wall,
                 byMost == null ? most(carried, servers, nowNanos) : noLaterThanTold(byMost),
@@ -184,6 +186,15 @@ final class ClockSurvey {
             told = time;
         }
         return time;
+    }
+
+    /**
+     * A server that starts while the wall clocks disagree is told bounds that take them all in, and keeps those. A leap
+     * within them would pass for the time. So what it has saved stands in for wide bounds, unless they rule it out.
+     */
+    private Bounds orCarried(long node, Bounds own) {
+        Bounds saved = carried.get(node);
+        return saved != null && own.width() > WallClock.TOLERANCE_MILLIS && Leaps.agree(own, saved) ? saved : own;
     }
 
     /**

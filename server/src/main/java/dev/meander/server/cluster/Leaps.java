@@ -115,7 +115,7 @@ final class Leaps {
         return new Bounds(wall.earliest() - leadMillis, wall.latest() - leadMillis, wall.nanos());
     }
 
-    private static boolean agree(Bounds one, Bounds other) {
+    static boolean agree(Bounds one, Bounds other) {
         return one.earliest() <= other.latest() + LEAST_MILLIS && one.latest() >= other.earliest() - LEAST_MILLIS;
     }
 
