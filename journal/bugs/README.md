@@ -37,6 +37,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
+- [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
