@@ -12,14 +12,23 @@ import java.util.stream.Stream;
 /** What the brackets in the name of a coordinate's column say about its numbers. */
 final class Heading {
     private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+");
-    private static final Pattern RADIANS = Pattern.compile("(?i)[(\\[]\\s*+rad(?:ians?+)?+\\.?\\s*+[)\\]]");
+    private static final Pattern RADIANS = word("rad|radians?");
+    private static final Pattern DEGREES = word("deg|degrees?");
+
+    /** What looks like a side or a sign, and is none: "e.g.", "N/A", "no minus", and a dash between two phrases. */
+    private static final Pattern REMARKS = Pattern.compile("(?i)\\b(?:e\\.g|i\\.e|n/a|(?:no|without) minus)\\b"
+            + "|(?<=[a-z])(?<!\\b(?:is|as|and)) - (?!(?:for|if|is|means)\\b)(?=[a-z])");
+
+    /** Where a unit runs into a side, as in "degW". */
+    private static final Pattern AFTER_UNIT = Pattern.compile("(?<=[dD]eg|[dD]egrees)(?=[A-Z])");
+
     private static final Pattern BETWEEN_CLAUSES = Pattern.compile("(?i)[,;/]|\\b(?:and|or)\\b|\\s(?=[+−-][a-z])");
 
     /** Not in the name of a place. */
-    private static final Pattern BACK =
-            word("(?<!'|u\\.)(?:w|s|(?:west|south)(?!(?-i: (?!Pos|Neg|Plus|Minus|Is |Of )[A-Z][a-z])))");
+    private static final Pattern BACK = word(
+            "(?<!'|u\\.)(?:w|s|(?:west|south)(?:wards?)?(?!(?-i: (?!Pos|Neg|Plus|Minus|Is |Of |Long|Lat)[A-Z][a-z])))");
 
-    private static final Pattern FORTH = word("e|east|n|north");
+    private static final Pattern FORTH = word("e|n|(?:east|north)(?:wards?)?");
     private static final Pattern MINUTES = word("m|min");
     private static final Pattern PLUS = Pattern.compile("(?i)\\+(?![0-9])|\\bpos|\\bplus");
     private static final Pattern MINUS =
@@ -32,7 +41,8 @@ final class Heading {
     }
 
     static boolean isInRadians(String name) {
-        return RADIANS.matcher(name).find();
+        Matcher brackets = BRACKETS.matcher(name);
+        return brackets.find() && has(RADIANS, brackets.group()) && !has(DEGREES, brackets.group());
     }
 
     /** Whether it says that west or south is positive, names only that side and gives it no sign, or leaves the signs in doubt. */
@@ -42,7 +52,8 @@ final class Heading {
         if (!brackets.find() || name.endsWith("e(s)")) {
             return false;
         }
-        String unit = brackets.group();
+        String unit = REMARKS.matcher(AFTER_UNIT.matcher(brackets.group()).replaceAll(" "))
+                .replaceAll(",");
         boolean namesAll = Stream.of(BACK, FORTH, PLUS, MINUS).allMatch(pattern -> has(pattern, unit));
         // A remark before or after them makes the first and the last disagree.
         if (namesAll && pairsBackwards(unit, IntStream::min) == pairsBackwards(unit, IntStream::max)) {

@@ -41,8 +41,6 @@ final class JsonReader {
     static final String RECORD_SEPARATOR = "\u001e";
 
     private static final Set<String> LISTS = Set.of("features", "items");
-    /** The path of an array that is in no object, as JSONPath writes it. */
-    private static final String DOCUMENT = "$";
 
     private static final int MAX_SHAPES = 1000;
     /** So many elements without a position are held, until their array turns out to have an item. */
@@ -53,8 +51,10 @@ final class JsonReader {
     private final Map<List<String>, Columns> shapes = new HashMap<>();
     /** The paths of lists that had items. */
     private final Set<String> taken = new HashSet<>();
-    /** By path, the first line of lists that had elements but no items. */
+    /** By path, the first line of what was there instead of a list of items. */
     private final Map<String, Long> passedOver = new HashMap<>();
+    /** Whether the group that is being searched has named such a crs. */
+    private boolean inForeignCrs;
 
     JsonReader(Rows rows) {
         this.rows = rows;
@@ -142,12 +142,12 @@ final class JsonReader {
     /** @param line gives the line of the parser's token */
     private void readValue(JsonParser json, boolean wrapper, LongSupplier line) {
         if (json.isExpectedStartArrayToken()) {
-            readIfItems(json, DOCUMENT, line);
+            readItems(json, line);
             return;
         }
         long firstLine = line.getAsLong();
         JsonRecord record = new JsonRecord();
-        boolean found = readObject(json, record, wrapper, line);
+        boolean found = readObject(json, record, wrapper, line, () -> {});
         if (!found && !isItem(record)) {
             found = findNestedLists(record, "", firstLine);
         }
@@ -161,15 +161,31 @@ final class JsonReader {
 
     /** As {@link #findLists}, in the members of an object that has been read whole and is no item. */
     private boolean findNestedLists(JsonRecord record, String prefix, long line) {
+        boolean outer = inForeignCrs;
+        int crs = record.names.indexOf("crs");
+        inForeignCrs |= crs >= 0 && Crs.isForeign(record.cells.get(crs));
         boolean found = false;
-        for (Map.Entry<String, String> member : record.nested.entrySet()) {
-            found |= JsonText.read(member.getValue(), inner -> findLists(inner, prefix + member.getKey(), () -> line));
+        try {
+            for (Map.Entry<String, String> member : record.nested.entrySet()) {
+                found |= JsonText.read(
+                        member.getValue(), inner -> findLists(inner, prefix + member.getKey(), () -> line));
+            }
+        } finally {
+            inForeignCrs = outer;
+        }
+        if (found && record.overfull) {
+            accept(line, record);
         }
         return found;
     }
 
-    /** Fills the record, but for a wrapper's lists, whose items it reads. Returns whether there were such lists. */
-    private boolean readObject(JsonParser json, JsonRecord record, boolean wrapper, LongSupplier line) {
+    /**
+     * Fills the record, but for a wrapper's lists, whose items it reads. Returns whether there were such lists.
+     *
+     * @param beforeList reads what is earlier in the file, since the last row of an id wins
+     */
+    private boolean readObject(
+            JsonParser json, JsonRecord record, boolean wrapper, LongSupplier line, Runnable beforeList) {
         if (!json.isExpectedStartObjectToken()) {
             if (json.isExpectedStartArrayToken()) {
                 // It may hold items, if the list that it is in has none.
@@ -186,6 +202,7 @@ final class JsonReader {
             if (name.equals("crs") && (token == JsonToken.START_OBJECT || collection)) {
                 record.foreignCrs |= Crs.isForeign(JsonText.of(json));
             } else if (token.isStructStart() && collection) {
+                beforeList.run();
                 found |= findLists(json, name, line);
             } else {
                 record.add(name, json);
@@ -205,6 +222,12 @@ final class JsonReader {
         }
         boolean found = false;
         if (json.isExpectedStartObjectToken()) {
+            // Converters from XML write a list of one as its element.
+            if (taken.contains(path)) {
+                readValue(json, false, line);
+                return true;
+            }
+            passOver(path, line.getAsLong());
             boolean foreignCrs = false;
             for (String name = json.nextName(); name != null; name = json.nextName()) {
                 boolean object = json.nextToken() == JsonToken.START_OBJECT;
@@ -225,54 +248,111 @@ final class JsonReader {
         return found;
     }
 
-    /**
-     * An array is a list of items if it has an element with a position. Otherwise its elements are searched for lists.
-     * If they have none either, they are bad rows where items are expected, and passed over elsewhere.
-     */
+    /** An array is a list of items if it has one of the usual names, the path of another such list, or an element with a position. */
     private boolean readIfItems(JsonParser json, String path, LongSupplier line) {
-        boolean expected = path.equals(DOCUMENT) || LISTS.contains(path) || taken.contains(path);
-        List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
-        LongStream.Builder unplacedLines = LongStream.builder();
-        boolean inner = false;
+        if (LISTS.contains(path)) {
+            readItems(json, line);
+            return true;
+        }
+        Unplaced unplaced = new Unplaced(path);
         while (json.nextToken() != JsonToken.END_ARRAY) {
             long firstLine = line.getAsLong();
             JsonRecord record = new JsonRecord();
-            if (readObject(json, record, false, line)) {
-                inner = true;
-                continue;
-            }
-            held.add(Map.entry(firstLine, record));
-            boolean items = isItem(record);
-            if (!items && held.size() == MAX_UNPLACED) {
-                inner |= findNestedLists(held, path);
-                items = expected && !inner;
-                if (!items) {
-                    if (!inner) {
-                        held.forEach(element -> unplacedLines.add(element.getKey()));
-                    }
-                    held.clear();
-                }
-            }
-            if (items) {
-                if (!expected) {
-                    take(path);
-                }
-                unplacedLines.build().forEach(unplaced -> rows.reject(unplaced, "it has no id and position"));
-                held.forEach(element -> accept(element.getKey(), element.getValue()));
+            if (readObject(json, record, false, line, unplaced::search)) {
+                unplaced.hasLists = true;
+            } else if (isItem(record)) {
+                take(path);
+                unplaced.rejectAll();
+                accept(firstLine, record);
                 readItems(json, line);
                 return true;
+            } else {
+                unplaced.hold(firstLine, record);
             }
         }
-        if (findNestedLists(held, path) || inner) {
-            return true;
+        return unplaced.finish();
+    }
+
+    /** The elements of a list before its first item. If it has none, they may be groups, with lists of their own. */
+    private final class Unplaced {
+        private final String path;
+        private final List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
+        /** Of those that are no longer held, and are no groups. */
+        private final LongStream.Builder lines = LongStream.builder();
+        /** Of those among them that have a part of an item, or were not read whole. */
+        private final LongStream.Builder strayLines = LongStream.builder();
+
+        boolean hasLists;
+
+        Unplaced(String path) {
+            this.path = path;
         }
-        if (expected) {
+
+        void hold(long line, JsonRecord record) {
+            if (held.size() == MAX_UNPLACED) {
+                search();
+            }
+            held.add(Map.entry(line, record));
+        }
+
+        void search() {
+            String prefix = path + "[].";
+            List<Map.Entry<Long, JsonRecord>> others = new ArrayList<>();
+            for (Map.Entry<Long, JsonRecord> element : held) {
+                if (findNestedLists(element.getValue(), prefix, element.getKey())) {
+                    hasLists = true;
+                } else {
+                    others.add(element);
+                }
+            }
+            held.clear();
+            for (Map.Entry<Long, JsonRecord> element : others) {
+                JsonRecord record = element.getValue();
+                if (!isEmptyGroup(record, prefix)) {
+                    lines.add(element.getKey());
+                    if (record.overfull || Columns.score(record.names, rows.chosen) > 0) {
+                        strayLines.add(element.getKey());
+                    }
+                }
+            }
+        }
+
+        private boolean isEmptyGroup(JsonRecord record, String prefix) {
+            return hasLists
+                    && record.names.stream()
+                            .map(name -> prefix + name)
+                            .anyMatch(member -> taken.stream()
+                                    .anyMatch(list -> list.equals(member) || list.startsWith(member + ".")));
+        }
+
+        void rejectAll() {
+            reject(lines);
             held.forEach(element -> accept(element.getKey(), element.getValue()));
-        } else if (passedOver.size() < MAX_SHAPES) {
-            held.forEach(element -> unplacedLines.add(element.getKey()));
-            unplacedLines.build().findFirst().ifPresent(first -> passedOver.putIfAbsent(path, first));
         }
-        return expected;
+
+        /** The list has ended. Returns whether it counts, as one of groups or of bad rows. */
+        boolean finish() {
+            search();
+            if (hasLists) {
+                reject(strayLines);
+            } else if (taken.contains(path)) {
+                reject(lines);
+                return true;
+            } else {
+                lines.build().findFirst().ifPresent(first -> passOver(path, first));
+            }
+            return hasLists;
+        }
+
+        private void reject(LongStream.Builder which) {
+            which.build().forEach(line -> rows.reject(line, "it has no id and position"));
+        }
+    }
+
+    private void passOver(String path, long line) {
+        if (passedOver.size() < MAX_SHAPES) {
+            passedOver.putIfAbsent(path, line);
+        }
     }
 
     /** Lists at one path, as in each of many regions, are of one kind. */
@@ -283,17 +363,8 @@ final class JsonReader {
         }
         Long line = passedOver.remove(path);
         if (line != null) {
-            rows.reject(line, "no element of this list " + Columns.quote(path) + " has an id and a position");
+            rows.reject(line, "here " + Columns.quote(path) + " is no list of items with an id and a position");
         }
-    }
-
-    /** In the elements of a list that has turned out to have no items itself. */
-    private boolean findNestedLists(List<Map.Entry<Long, JsonRecord>> elements, String path) {
-        boolean found = false;
-        for (Map.Entry<Long, JsonRecord> element : elements) {
-            found |= findNestedLists(element.getValue(), path + "[].", element.getKey());
-        }
-        return found;
     }
 
     /** To the end of the array that the parser is in. */
@@ -301,7 +372,7 @@ final class JsonReader {
         while (json.nextToken() != JsonToken.END_ARRAY) {
             long firstLine = line.getAsLong();
             JsonRecord record = new JsonRecord();
-            if (!readObject(json, record, false, line)) {
+            if (!readObject(json, record, false, line, () -> {})) {
                 accept(firstLine, record);
             }
         }
@@ -313,6 +384,9 @@ final class JsonReader {
     }
 
     private void accept(long line, JsonRecord record) {
+        if (inForeignCrs) {
+            throw new BadFileException("line " + line + ": " + Crs.FOREIGN);
+        }
         if (record.fault != null) {
             rows.reject(line, record.fault);
             return;

@@ -25,6 +25,9 @@ final class JsonRecord {
 
     boolean foreignCrs;
 
+    /** Whether it had more members than are kept. */
+    boolean overfull;
+
     private boolean geometry;
     private @Nullable JsonRecord properties;
 
@@ -132,6 +135,7 @@ final class JsonRecord {
 
     private void put(String name, String cell) {
         if (names.size() == JsonReader.MAX_MEMBERS) {
+            overfull = true;
             fault = "the object has over " + JsonReader.MAX_MEMBERS + " members";
         } else {
             names.add(name);

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row is read as it was written, or is reported. In the samples, {@code `} is a double quote. */
@@ -115,6 +116,16 @@ class ExactImportTest {
                 "lat,lon (positive west negative east)",
                 "lat,lon (West Positive East Negative)",
                 "lat,lon (West Positive)",
+                "lat,lon (positive westward)",
+                "lat,lon (degW)",
+                "lat,lon (DegreesWest)",
+                "lat,lon (decimal degrees - W)",
+                "lat,lon (West - decimal degrees)",
+                "lat,lon (E - W +)",
+                "lat,lon (W; e.g. 71.06)",
+                "lat,lon (deg W; N/A if unknown)",
+                "lat,lon (degrees West Longitude)",
+                "lat,lon (degrees west; no minus sign)",
                 "lat,lon (west positive and east negative)",
                 "lat,lon (deg W / negative = E)",
                 "lat,lon (dec-deg west of Greenwich)"
@@ -137,6 +148,8 @@ class ExactImportTest {
                 "lat (N/S +/-),lon (degrees east; west negative; east positive)",
                 "lat (N+; S-; N/A if unknown),lon (east positive; west negative; e.g. -71.06)",
                 "lat (U.S.),lon (east or west)",
+                "lat (degrees - for south),lon (W - negative)",
+                "lat (degs),lon (degrees; not radians)",
                 "lat (- for south),lon (W = -)",
                 "lat (south is below 0),lon (South Africa)",
                 "lat (degrees north -90..+90),lon (degrees east -180 to 180)",
@@ -144,6 +157,13 @@ class ExactImportTest {
             })
     void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
         assertThat(read("a.csv", "id," + names + "\na,40.7,-74\n").items()).containsExactly("default/a 40.7 -74.0 ");
+    }
+
+    @Test
+    void radiansAreRefusedBesideARemark() {
+        assertThatThrownBy(() -> read("a.csv", "id,lat,lon (radians; WGS84)\na,0.7,1.2\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("radians");
     }
 
     @Test
@@ -199,13 +219,53 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[%s]", "{`items`:[%s]}", "{`regions`:[%s]}"})
-    void groupsOfItemsAreFoundInAnyList(String file) {
-        String groups = "{`name`:`x`,`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]},{`name`:`y`,`stations`:[]},"
-                + "{`name`:`z`,`stations`:[{`id`:`b`,`lat`:3,`lon`:4}]}";
-        Reading reading = read("a.json", file.formatted(groups));
-        assertThat(reading.rows).extracting(Row::id).containsExactly("a", "b");
+    @CsvSource({"[%s],3", "{`items`:[%s]},3", "{`shops`:[%s]},2"})
+    void badRowsAreReportedThoughOneHasAListOfItems(String file, int bad) {
+        String shops = "{`id`:`s1`},{`id`:`s2`,`doors`:[{`id`:`d`,`lat`:1,`lon`:2}]},{`id`:`s3`}";
+        assertThat(read("a.json", file.formatted(shops)).bad).hasSize(bad);
+    }
+
+    @Test
+    void anEmptyGroupIsNoBadRow() {
+        Reading reading = read(
+                "a.json",
+                "{`regions`:[{`id`:`x`,`stations`:[]},{`id`:`y`,`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]},"
+                        + "{`id`:`z`,`stations`:null}]}");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a");
         assertThat(reading.bad).isEmpty();
+    }
+
+    @Test
+    void aGroupsOnlyItemIsReadOrReportedThoughItIsNoList() {
+        String list = "{`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}";
+        String single = "{`stations`:{`id`:`b`,`lat`:1,`lon`:2}}";
+        assertThat(read("a.json", "{`r`:[" + list + "," + single + "]}").rows)
+                .extracting(Row::id)
+                .containsExactly("a", "b");
+        assertThat(read("a.json", "{`r`:[" + single + "," + list + "]}").bad).hasSize(1);
+    }
+
+    @Test
+    void aGroupComesBeforeTheCollectionAfterIt() {
+        Reading reading = read(
+                "a.json",
+                "{`r`:[{`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]},"
+                        + "{`type`:`FeatureCollection`,`features`:[{`id`:`b`,`lat`:1,`lon`:2}]}]}");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a", "b");
+    }
+
+    @Test
+    void aGroupInAnotherCrsStopsTheImport() {
+        assertThatThrownBy(() -> read("a.json", "{`r`:[{`crs`:`EPSG:4267`,`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}]}"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining(Crs.FOREIGN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.json,{`r`:[{%s}]}", "a.jsonl,{%s}"})
+    void aGroupWithTooManyListsIsReported(String name, String file) {
+        String lists = String.join(",", Collections.nCopies(1001, "`s`:[{`id`:`a`,`lat`:1,`lon`:2}]"));
+        assertThat(read(name, file.formatted(lists)).bad).hasSize(1);
     }
 
     @ParameterizedTest
