@@ -48,6 +48,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
 - [A running replica could not answer for a moment after its leader stopped](a-voter-outwaits-a-lease.md)
 - [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
+- [A put in doubt outlived its client's drop by landing in the middle of it](a-write-in-doubt-lands-inside-a-drop.md)
 - [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)

@@ -389,7 +389,7 @@ public final class HomeState implements RangeState {
         if ((last != null && write.getStamp() < last.stamp())
                 || write.getStamp() < forgotten
                 || (write.getStampedAt() != 0 && write.getStampedAt() < forgotten)
-                || cuts.mayHaveCleared(name, write.getStamp())) {
+                || cuts.outdates(name, write.getStamp())) {
             return STALE;
         }
         if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.getClient()) >= MAX_RECEIPTS_AHEAD) {

@@ -94,11 +94,15 @@ public final class LayerCuts {
         return byLayer.get(layer).stream().mapToLong(Cut::getVersion).max().orElse(0);
     }
 
-    /** Whether a write of this stamp may have had a receipt that a drop has cleared. */
-    boolean mayHaveCleared(ItemName name, long stamp) {
+    /**
+     * Whether a write of this stamp is from before a drop, which it would outlive, and which may have cleared its receipt.
+     * A cut of cluster version 1 counts only once it is cleared, as on servers of 0.3.0.
+     */
+    boolean outdates(ItemName name, long stamp) {
         return !byLayer.isEmpty()
                 && byLayer.get(name.layer()).stream()
-                        .anyMatch(cut -> cut.getCleared() != 0 && stamp < clearsReceiptsUpTo(cut));
+                        .filter(cut -> cut.getCleared() != 0 || cut.getTracked() || cut.getBackdated())
+                        .anyMatch(cut -> stamp < clearsReceiptsUpTo(cut));
     }
 
     Stream<Drop> unfinished() {

@@ -7,6 +7,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.storage.Changes;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Drop;
@@ -50,6 +51,33 @@ class HomeDropTest {
 
         assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isZero();
         assertThat(home.items()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false,false", "false,true,false", "false,false,true"})
+    void aWriteFromBeforeTheDropIsStaleFromTheCutOn(boolean first, boolean tracked, boolean backdated) {
+        DropStep.Builder cut =
+                DropStep.newBuilder().setFirst(first).setTracked(tracked).setBackdated(backdated);
+
+        assertThat(leftByAnOldWriteAfter(cut)).isZero();
+    }
+
+    /** Servers of 0.3.0 apply the same log, and take the write. */
+    @Test
+    void aWriteFromBeforeTheDropIsStaleFromACutOfClusterVersion1On() {
+        long left = leftByAnOldWriteAfter(DropStep.newBuilder());
+
+        KnownIssue.shows("left", () -> assertThat(left).as("left").isZero());
+    }
+
+    private long leftByAnOldWriteAfter(DropStep.Builder cut) {
+        step(cut);
+        Decision late = log(write(1, 7 * SECOND), 5);
+        if (late.pending() != null) {
+            finish(late);
+        }
+        step(DropStep.Kind.CLEAR);
+        return home.items();
     }
 
     @Test
