@@ -73,6 +73,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A client and a server of different releases built different shapes from one polygon](cut-polygon-differs-between-releases.md)
 - [Shapes that were cut at the antimeridian were refused](cut-polygon-refused.md)
 - [Dead servers that held nothing stopped all expiry](dead-servers-stop-expiry.md)
+- [Deleting a restore's progress item leaves all writes refused, with no sign of a restore](deleted-progress-keeps-writes-out.md)
 - [A write in doubt left later writes in doubt, long after they should have been refused](doubt-spreads-to-later-writes.md)
 - [A drained server took data again](drained-server-takes-data-again.md)
 - [A drop in doubt stayed partial for good](drop-in-doubt-stays-partial.md)
@@ -110,6 +111,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Two joined tables were saved with their coordinates swapped](joined-tables-swap-coordinates.md)
 - [Two joined tables could swap the columns that hold no position](joined-tables-swap-other-columns.md)
 - [A burst of moves filled the disks with kept rows, and the room did not come back](kept-rows-fill-the-disks.md)
+- [After over 16,384 writes in doubt and a restore from old disks, a client saves nothing](many-doubts-block-all-writes.md)
 - [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
@@ -171,6 +173,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` brought back items that a sound copy had as deleted](recover-undeletes-beside-a-sound-copy.md)
 - [`recover` brought back a dropped layer, and a restore that had ended](recover-undoes-a-finished-drop.md)
 - [`recover` waited five minutes for a server whose disk had no room](recover-waits-for-a-full-server.md)
+- [A later `recover` waits 42 s for disks that an earlier one gave up](recover-waits-for-old-disks.md)
 - [Items expired early after `recover` founded the control range again](recovery-forgets-clock-lead.md)
 - [A Redis `DEL` deleted members that its connection had added after it](redis-del-deletes-later-members.md)
 - [A long Redis pipeline deadlocked at 1.5 MiB of unread replies](redis-pipeline-deadlocks.md)
