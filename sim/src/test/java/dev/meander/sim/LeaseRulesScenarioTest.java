@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Key;
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.server.query.QueryService;
 import dev.meander.server.range.Replica;
 import dev.meander.sim.check.Area;
@@ -16,6 +17,7 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
+import dev.meander.wire.Failure;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
@@ -208,6 +210,52 @@ class LeaseRulesScenarioTest {
         stage.cluster.await("the exports", 30, () -> results.size() == 10);
 
         assertThat(pages).isEmpty();
+    }
+
+    /** The other servers refuse pages for a while, so the client's choice of a replica cannot spare the sleeper. */
+    @Test
+    void anExportThatMustAskTheServerThatSleptWithItMissesNoWrite() {
+        Machine sleeper = followerOf(stage.leader(Key.FIRST));
+        var others = stage.cluster.machines.stream()
+                .filter(machine -> machine != sleeper)
+                .map(machine -> machine.computer)
+                .toList();
+        var reader = stage.cluster.addClient(options -> options);
+        assertThat(reader.readNow(HERE).hits()).hasSize(1);
+        stage.world.runFor(3 * SECONDS);
+        assertThat(reader.readNow(Question.export(List.of())).hits()).hasSize(1);
+        int[] sleepersClock = {0};
+        List<Boolean> leasedWhenAsked = new ArrayList<>();
+        List<Message> pages = new ArrayList<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (from == sleeper.computer && message.getClockId() != 0) {
+                sleepersClock[0] = message.getClockId();
+            }
+            if (to == sleeper.computer && message.hasScan()) {
+                leasedWhenAsked.add(ground(sleeper).mayAnswer(sleeper.loop().nanos()));
+            } else if (from == sleeper.computer && message.hasScanReply()) {
+                pages.add(message);
+            }
+        });
+        stage.cluster.network.setCensor(message -> message.hasScanReply() && message.getClockId() != sleepersClock[0]
+                ? message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.OVERLOADED, "refused by the scenario"))
+                        .build()
+                : message);
+
+        List<Runnable> resumes = List.of(sleeper.computer.suspend(), reader.computer.suspend());
+        stage.cluster.network.separate(List.of(sleeper.computer), others);
+        stage.put(bike(1), PLACE);
+        resumes.forEach(Runnable::run);
+        List<Result> results = new ArrayList<>();
+        reader.read(Question.export(List.of()), Pace.EAGER, results::add);
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.network.setCensor(message -> message);
+        stage.cluster.await("the export", 30, () -> !results.isEmpty());
+
+        assertThat(leasedWhenAsked).contains(true);
+        assertThat(pages).isEmpty();
+        assertThat(results.getFirst().hits()).hasSize(2);
     }
 
     private void warmUp() {
