@@ -54,4 +54,5 @@ Cluster version 2. For each move between ranges, each replica writes the old row
 
 `SnapshotMoversScenarioTest`, and the rules `kept-*` of `sim/mutate`. On six real servers 0.3.0 lost 52 items, and the fix none in two runs. `meander check` no longer
 excuses an item that is gone after snapshots. `aReplicaCatchesUpThoughWritesOutrunACopyWithAllKeptRows` and `anyReplicaGivesTheKeptRowsThatTheOthersLack` show the search of other disks, in the simulator.
-What is open has the expected failure `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention`.
+What is open has the expected failure `anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention`, and two in `KeptRowLimitsScenarioTest`: a move during a drop, and writes before `recover`.
+For the second, only the new range's disks are restored, and the other servers restart in turn. When all stopped at once, the test's writes were refused until `recover` had run.

@@ -1,0 +1,161 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Heap;
+import dev.meander.server.config.Settings;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.Message;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bike leaves Paris after the snapshots of Sydney's disks, and its kept row goes before a recovery can use it. */
+class KeptRowLimitsScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+    private static final Point LYON = new Point(45.76, 4.84);
+    private static final Point SYDNEY = new Point(-33.87, 151.21);
+    private static final Name BIKE = bike(0);
+    private static final int CRATE_BYTES = 140_000;
+
+    private final Settings settings = new Settings(Map.of("merge.after-ms", "600000"), new Heap(256 << 20));
+    private final Stage stage = new Stage(1, 6, settings);
+    private final List<Machine> early = List.copyOf(stage.cluster.machines.subList(0, 3));
+    private final List<Machine> late = List.copyOf(stage.cluster.machines.subList(3, 6));
+    private final Map<Machine, DiskImage> snapshots = new LinkedHashMap<>();
+
+    /** Each town has a range. Sydney's is on the early disks, and all else on the late ones. */
+    @BeforeEach
+    void arrange() {
+        Stream.of(PARIS, LYON, SYDNEY).map(Point::cell).sorted().skip(1).forEach(cell -> stage.split(new Key(cell, 0)));
+        stage.put(BIKE, PARIS);
+        stage.rest();
+        lose(_ -> false);
+        stage.place(Stage.key(BIKE, SYDNEY), early);
+        stage.place(Stage.key(BIKE, PARIS), late);
+        stage.place(Stage.key(BIKE, LYON), late);
+        stage.place(Key.CONTROL, late);
+        stage.cluster
+                .ranges(Span.HOMES)
+                .forEach(home -> stage.place(Wire.span(home).start(), late));
+        // Until the replicas that were moved have left nothing behind.
+        stage.world.runFor(40 * SECONDS);
+    }
+
+    /** The bike is put after the drop's cut, so the drop spares it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anItemIsKeptThoughItMovedWhileItsLayerWasBeingDropped(boolean movesBeforeTheErasure) {
+        lose(message -> message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE);
+        AtomicBoolean ended = new AtomicBoolean();
+        stage.cluster.addClient(options -> options).drop(List.of(BIKE), () -> ended.set(true));
+        stage.world.runFor(SECONDS);
+        stage.put(BIKE, PARIS);
+        stage.world.runFor(SECONDS);
+        snapshot(early);
+        if (movesBeforeTheErasure) {
+            stage.put(BIKE, SYDNEY);
+        }
+        assertThat(ended).isFalse();
+        lose(_ -> false);
+        stage.cluster.await("the drop", 15, ended::get);
+        stage.world.runFor(5 * SECONDS);
+        if (!movesBeforeTheErasure) {
+            stage.put(BIKE, SYDNEY);
+        }
+        assertThat(everything()).contains(BIKE);
+        restore();
+
+        recoverTheBike(movesBeforeTheErasure);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anItemIsKeptThoughClientsWriteBeforeTheRecovery(boolean writeMuch) {
+        snapshot(early);
+        stage.put(BIKE, SYDNEY);
+        stage.world.runFor(2 * SECONDS);
+        early.forEach(machine -> machine.stop(true));
+        // One at a time, so that a peer vouches for each, and their ranges serve.
+        for (Machine machine : late) {
+            machine.stop(true);
+            machine.start();
+            stage.world.runFor(5 * SECONDS);
+        }
+        snapshots.forEach(Machine::restore);
+        early.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+
+        long moves = writeMuch ? settings.noteBytes() / 3 / CRATE_BYTES : 10;
+        for (int move = 0; move < moves; move++) {
+            Edit edit = new Edit(new Name("crates", "c"), move % 2 == 0 ? PARIS : LYON, CRATE_BYTES, Condition.NONE);
+            assertThat(stage.client.writeNow(edit).error()).isNull();
+        }
+        stage.world.runFor(70 * SECONDS);
+
+        stage.cluster.network.setCensor(message -> message);
+        recoverTheBike(writeMuch);
+    }
+
+    /** With no look before it, as the documents say for snapshots. */
+    private void recoverTheBike(boolean isKnownToBeLost) {
+        Operator operator = new Operator(stage.cluster);
+        operator.hasSeenTheWorst = false;
+        var gone = operator.recover().gone().first();
+        List<Name> left = everything();
+        if (isKnownToBeLost) {
+            KnownIssue.shows(
+                    "what is left", () -> assertThat(left).as("what is left").contains(BIKE));
+            assertThat(gone).containsExactly(BIKE.stored());
+        } else {
+            assertThat(left).contains(BIKE);
+        }
+    }
+
+    /** And the planner's orders, so that the ranges stay where they are. */
+    private void lose(Predicate<Message> lost) {
+        stage.cluster.network.setCensor(message ->
+                message.getControl().hasOrders() || lost.test(message) ? Message.getDefaultInstance() : message);
+    }
+
+    private void snapshot(List<Machine> machines) {
+        machines.forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
+    }
+
+    /** The late disks are as they were at the end, when the home had logged the move as done. */
+    private void restore() {
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.network.setCensor(message -> message);
+        snapshots.forEach(Machine::restore);
+        stage.cluster.machines.forEach(Machine::start);
+    }
+
+    private List<Name> everything() {
+        SimClient.Result all = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
+        assertThat(all.error()).isNull();
+        return all.hits().stream().map(hit -> Name.of(hit.item())).toList();
+    }
+}
