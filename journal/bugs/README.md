@@ -149,6 +149,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A plain object's id was replaced by one under `properties`](properties-replace-a-plain-objects-id.md)
 - [An HTTP put lost the fields after the 33rd member](put-drops-late-fields.md)
 - [A client throttled quiet ground along with a crowd](quiet-ground-throttled-with-crowd.md)
+- [A range that `recover` founded twice lost the items that had moved to it](range-founded-twice-loses-movers.md)
 - [Without follower reads, one broken link from a client failed a range's searches](reads-took-no-detour.md)
 - [An empty disk was ready before it had any range](ready-before-refill.md)
 - [`recover` let in an empty server under a running server's name](recover-admits-a-namesake.md)

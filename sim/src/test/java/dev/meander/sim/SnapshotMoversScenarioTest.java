@@ -28,6 +28,8 @@ import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.OrderBatch;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -439,6 +441,62 @@ class SnapshotMoversScenarioTest {
         new Operator(stage.cluster).recover();
 
         assertThat(everything()).isEmpty();
+    }
+
+    @Test
+    void anItemIsSetBackThoughItsNewPlaceIsFoundedTwice() {
+        arrange(false);
+        snapshot(early);
+        moveAll();
+        restore();
+        loseWhatARecoveryFounds(Stage.key(bike(0), SYDNEY));
+
+        Findings findings = new Operator(stage.cluster).recover();
+
+        assertThat(findings.gone().count()).isZero();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** Otherwise it would pass for a copy that has had every drop before the first recovery. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRangeThatIsFoundedTwiceTellsOfTheCopyThatWasLostFirst(boolean home) {
+        arrange(true);
+        snapshot(early);
+        moveAll();
+        restore();
+        Key key = home ? Span.HOMES.start() : Stage.key(bike(0), SYDNEY);
+        loseWhatARecoveryFounds(key);
+        List<RangeMeta> metas = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            RecoveryReply reply = message.getRecoveryReply();
+            if (reply.hasMeta() && Wire.span(reply.getRange().getRange()).contains(key)) {
+                metas.add(reply.getMeta());
+            }
+            return message;
+        });
+
+        new Operator(stage.cluster).recover();
+
+        assertThat(metas).isNotEmpty().allSatisfy(meta -> {
+            assertThat(meta.getErasedDropWhenLost()).isZero();
+            assertThat(meta.getForgottenDropWhenLost()).isZero();
+        });
+    }
+
+    /** The run is interrupted before it mends anything, and two servers of the key's new range lose their disks. */
+    private void loseWhatARecoveryFounds(Key key) {
+        Operator.Run run = new Operator(stage.cluster).begin(true);
+        stage.cluster.await("the new ranges", 120, () -> run.hasSaid("Holding writes"));
+        run.interrupt();
+        stage.world.runFor(6 * SECONDS);
+        assertThat(stage.cluster.rangeOf(key).getRevived()).isTrue();
+        List<Machine> lost =
+                List.copyOf(stage.cluster.holders(stage.cluster.rangeOf(key)).subList(1, 3));
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        lost.forEach(Machine::start);
+        stage.world.runFor(6 * SECONDS);
     }
 
     /** Its servers restart, and wait for the others. */

@@ -276,22 +276,28 @@ public final class RecoveryService {
 
     /** A step that the lost range had taken, and that comes again late, must not pass for new: hence the floor. */
     private List<RangeMeta> firstMetas(RecoveryRequest.Revive revive, List<RangeMeta> copied) {
+        // A copy that is itself revived, and not yet released, already tells of the one that was lost.
+        boolean foundedAgain = revive.getSource().getPartsList().stream().anyMatch(RangeDescriptor::getRevived);
+        boolean recordsLoss = services.version().current() > 1;
         List<RangeMeta> metas = new ArrayList<>();
         for (int i = 0; i < copied.size(); i++) {
             RangeMeta.Builder meta = copied.get(i).toBuilder();
-            boolean recordsLoss = services.version().current() > 1;
             switch (RangeKind.of(revive.getRanges(i))) {
-                case GROUND ->
-                    meta.setFloorWhenLost(recordsLoss ? meta.getFloor() : 0)
-                            .setErasedDropWhenLost(meta.getErasedDrop())
-                            .setErasedDrop(recordsLoss ? Math.max(meta.getErasedDrop(), revive.getFloor()) : 0)
+                case GROUND -> {
+                    if (!foundedAgain) {
+                        meta.setFloorWhenLost(recordsLoss ? meta.getFloor() : 0)
+                                .setErasedDropWhenLost(meta.getErasedDrop());
+                    }
+                    meta.setErasedDrop(recordsLoss ? Math.max(meta.getErasedDrop(), revive.getFloor()) : 0)
                             .setFloor(Math.max(meta.getFloor(), revive.getFloor()));
+                }
                 case CONTROL -> meta.addAllRoster(revive.getRosterList());
                 case HOME -> {
                     if (recordsLoss) {
-                        meta.setMarkWhenLost(meta.getMark())
-                                .setForgottenDropWhenLost(meta.getForgottenDrop())
-                                .setForgottenDrop(Math.max(meta.getForgottenDrop(), revive.getFloor()));
+                        if (!foundedAgain) {
+                            meta.setMarkWhenLost(meta.getMark()).setForgottenDropWhenLost(meta.getForgottenDrop());
+                        }
+                        meta.setForgottenDrop(Math.max(meta.getForgottenDrop(), revive.getFloor()));
                     }
                 }
             }
