@@ -206,6 +206,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
+- [Items expire early after three machines of four were paused, though the fourth ran on](three-paused-machines-of-four-expire-early.md)
 - [Items expire early after two machines of three were paused, though the third ran on](two-paused-machines-expire-early.md)
 - [An answer was stale when the client's and the server's clocks both stopped](two-stopped-clocks-stale-answer.md)
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)

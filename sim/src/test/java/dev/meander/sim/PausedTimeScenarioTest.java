@@ -76,6 +76,50 @@ class PausedTimeScenarioTest {
         assertThat(early).as("gone early").isZero();
     }
 
+    /**
+     * While two wall clocks of four are right, the survey also sends the time that the fourth has kept. The servers'
+     * time may be ahead for a moment only, so the items live for less than the pause.
+     */
+    @Test
+    void norIfThreeOfFourWerePaused() {
+        int early = IntStream.range(0, 24)
+                .map(PausedTimeScenarioTest::goneEarlyAfterThreeOfFourWerePaused)
+                .sum();
+        assertThat(early).as("gone early").isZero();
+    }
+
+    private static int goneEarlyAfterThreeOfFourWerePaused(int seed) {
+        Stage stage = new Stage(seed, 4, Map.of());
+        stage.populate(1);
+        List<Machine> sleepers = new ArrayList<>(stage.cluster.machines);
+        stage.place(Key.CONTROL, sleepers.subList(1, 4));
+        stage.lead(Key.CONTROL, sleepers.getLast());
+        stage.world.runFor(5 * SECONDS);
+        sleepers.remove(seed % 4);
+        List<Runnable> wakes =
+                sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+        stage.world.runFor(20 * SECONDS);
+        wakes.forEach(Runnable::run);
+        for (Machine sleeper : sleepers) {
+            stage.world.after(
+                    (1000 + seed % 3 * 500 + 700L * sleepers.indexOf(sleeper)) * MILLIS,
+                    () -> sleeper.computer.jumpWallClock(20 * SECONDS));
+        }
+
+        Details details = new Details(null, Map.of(), 12_000L, List.of());
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 1; i <= 40; i++) {
+            Edit put = new Edit(bike(i), stage.town.place(), 0, Condition.NONE, details);
+            stage.client.write(List.of(put), outcomes::addAll);
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.world.runFor(7 * SECONDS);
+
+        int saved = (int) outcomes.stream().filter(Outcome::saved).count();
+        assertThat(saved).isPositive();
+        return Math.max(0, 1 + saved - ids(stage).size());
+    }
+
     /** The leader of the control range is one of the two, and the third's reports are lost. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

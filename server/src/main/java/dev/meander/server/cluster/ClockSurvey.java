@@ -221,11 +221,15 @@ final class ClockSurvey {
                 .orElse(0L);
     }
 
-    /** Right if any of them is. */
+    /**
+     * Right if any of them is. One that ran on while most stood still is ahead of the time that was told, and may be the
+     * only one that trusts its own. It can make new deadlines later, but must not make those pass that have been counted.
+     */
     private @Nullable Bounds keptByAll(List<Long> servers, long nowNanos) {
         return heard(kept, servers.stream().filter(trusting::contains).toList(), nowNanos).stream()
                 .reduce((one, other) -> new Bounds(
                         Math.min(one.earliest(), other.earliest()), Math.max(one.latest(), other.latest()), nowNanos))
+                .map(all -> new Bounds(noLaterThanTold(all).earliest(), all.latest(), nowNanos))
                 .orElse(null);
     }
 
