@@ -105,6 +105,8 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
 - [Most spellings of a westward heading were imported as east](import-takes-west-for-east.md)
+- [A dash in a heading hid its sign](import-dash-hides-sign.md)
+- [An import dropped the only item of an only group](import-drops-group-of-one.md)
 - [An interrupted `recover` never named the items that it gave up](interrupted-recover-hides-losses.md)
 - [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)

@@ -24,7 +24,7 @@ That part is undone, so such an array gives bad rows, as in 0.3.0.
 The same tester's cases also held under a wrapper, and are mended there. An element with an id that gave no list is a bad row beside those that did. An object at a list's path is a list of one. Groups are read before a collection
 that follows them. A group's `crs` counts, and one with too many members is reported.
 
-Not changed: `{"north":{"stations":[ITEM]},"south":{"stations":[{"id":"b"}]}}` passes over `b`. Going by the last name alone would report the references in `{"stations":[...],"routes":[{"stations":[{"id":"b"}]}]}`, and nothing in that list has a position.
+Not changed then, but [later](import-drops-group-of-one.md): `{"north":{"stations":[ITEM]},"south":{"stations":[{"id":"b"}]}}` passes over `b`. Going by the last name alone would report the references in `{"stations":[...],"routes":[{"stations":[{"id":"b"}]}]}`, and nothing in that list has a position.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Each mend had added a way to cut the brackets into clauses, and each missed the 
 give them in the same order, so the last side has the last sign. That also reads `(W/E +/-)` and `(positive west negative east)`, and no longer refuses `(N/S +/-)`.
 A third tester broke that with a remark at the end, as in `(east negative, west positive, e.g. 71.06)`, whose `e` passed for the last side. So the first pair must agree with the last. If not, the clauses decide, and if they cannot, the heading is refused.
 A fourth found that the words themselves were misread: `westward` and `degW` were no side, while the dash in `(decimal degrees - W)` was a sign, and `e.g.` and `N/A` were sides. Such remarks are now taken out first. Radians count beside a remark too.
-This is still a reading of free text, so another spelling may pass.
+That [opened another hole](import-dash-hides-sign.md), and this way of reading was replaced.
 
 ## Cost
 

@@ -74,13 +74,9 @@ final class Columns {
 
     /** Under a heading such as {@code (W)}, 74 means -74, or the heading is wrong and -74 is there already. */
     private static void refuseOtherUnits(Field field, String name) {
-        if ((field == Field.LAT || field == Field.LON) && Heading.countsBackwards(name)) {
-            throw new BadFileException("the column " + quote(name) + " counts towards the west or south; make those"
-                    + " degrees negative, and take that out of its name");
-        }
-        if ((field == Field.LAT || field == Field.LON) && Heading.isInRadians(name)) {
-            throw new BadFileException("the column " + quote(name) + " is in radians; convert it to degrees");
-        }
+        Heading.doubt(field, name).ifPresent(why -> {
+            throw new BadFileException("the column " + quote(name) + " " + why);
+        });
     }
 
     /**
@@ -117,12 +113,10 @@ final class Columns {
                 .equalsIgnoreCase(CharMatcher.anyOf("\uFEFF\"").trimFrom(other).strip())) {
             return true;
         }
-        return !Heading.countsBackwards(other)
-                && !Heading.isInRadians(other)
-                && Stream.of(Field.values())
-                        .filter(field -> field != Field.POSITION || plain(name).equals(plain(other)))
-                        .anyMatch(field ->
-                                count(List.of(name), Map.of(), field) + count(List.of(other), Map.of(), field) == 2);
+        return Stream.of(Field.values())
+                .filter(field -> Heading.doubt(field, other).isEmpty())
+                .filter(field -> field != Field.POSITION || plain(name).equals(plain(other)))
+                .anyMatch(field -> count(List.of(name), Map.of(), field) + count(List.of(other), Map.of(), field) == 2);
     }
 
     private String ambiguity(Field field, int one, int other) {

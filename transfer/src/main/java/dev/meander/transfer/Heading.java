@@ -1,83 +1,155 @@
 package dev.meander.transfer;
 
-import java.util.OptionalInt;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
-/** What the brackets in the name of a coordinate's column say about its numbers. */
+/**
+ * What the brackets in the name of a coordinate's column say about its numbers. A remark that speaks of sides or signs
+ * passes only if every word of it is known, and together they say that north and east are positive. So a spelling that
+ * nobody foresaw is refused.
+ */
 final class Heading {
-    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+");
-    private static final Pattern RADIANS = word("rad|radians?");
-    private static final Pattern DEGREES = word("deg|degrees?");
+    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+", Pattern.DOTALL);
 
-    /** What looks like a side or a sign, and is none: "e.g.", "N/A", "no minus", and a dash between two phrases. */
-    private static final Pattern REMARKS = Pattern.compile("(?i)\\b(?:e\\.g|i\\.e|n/a|(?:no|without) minus)\\b"
-            + "|(?<=[a-z])(?<!\\b(?:is|as|and)) - (?!(?:for|if|is|means)\\b)(?=[a-z])");
+    /** As in "degW" and "degrees_east". */
+    private static final Pattern JOINT = Pattern.compile("_|(?<=[a-z])(?=[A-Z])|(?i:(?<=deg|degrees)(?=[new]\\b))");
 
-    /** Where a unit runs into a side, as in "degW". */
-    private static final Pattern AFTER_UNIT = Pattern.compile("(?<=[dD]eg|[dD]egrees)(?=[A-Z])");
+    /** Whole phrases that have a side, a sign or a unit in them, and say nothing of this column's. */
+    private static final Pattern ASIDE = Pattern.compile(String.join(
+            "|",
+            "^[(\\[]-[)\\]]$",
+            "\\b(?:e\\.g\\.?|eg|ex\\.?|example|such as)[:, ]*+[-+]?\\d[\\d.]*+",
+            "\\b(?:e\\.g|i\\.e|u\\.s|n/a(?: if unknown)?|not radians)\\b",
+            "-(90|180)(?:\\.0+)?°? ?(?:to|and|\\.{2,3}|[-,;/~…]) ?\\+?\\1(?:\\.0+)?\\b",
+            "\\b0 ?(?:to|\\.\\.|-) ?360\\b",
+            "(?:±|\\+/?-) ?\\d[\\d.]*+(?: ?(?:[ck]?m|ft)\\b)?",
+            "(?:\\+/)?[-+]?\\bd++\\.d++\\b",
+            "\\b(?:wgs|nad|etrs|gda|epsg)[-: ]?\\d++",
+            "\\b(?:north|south|east|west)(?:ern)? (?:africa|america|asia|australia|europe|ireland|korea)\\b"));
 
-    private static final Pattern BETWEEN_CLAUSES = Pattern.compile("(?i)[,;/]|\\b(?:and|or)\\b|\\s(?=[+−-][a-z])");
+    private static final Pattern OTHER_UNIT = Pattern.compile("rads?|radian.*|grads?|gradians?|gons?|semicircles?"
+            + "|(?:micro|milli)(?:deg|rad|arc).*|mrad|mas|(?:arc)?(?:min(?:ute)?|sec(?:ond)?)s?|dms|ddm|d*mm+s*"
+            + "|k?m|(?:kilo)?met(?:er|re)s?|ft|feet|miles?|utm");
 
-    /** Not in the name of a place. */
-    private static final Pattern BACK = word(
-            "(?<!'|u\\.)(?:w|s|(?:west|south)(?:wards?)?(?!(?-i: (?!Pos|Neg|Plus|Minus|Is |Of |Long|Lat)[A-Z][a-z])))");
+    /** A dash that is surely a minus, by what stands before or after it. */
+    private static final Pattern SURE_MINUS =
+            Pattern.compile("(?<=[(\\[,;=/] ?|\\b(?:is|as) )-|-(?= ?[)\\],;=/]| (?:for|if|is|means)\\b)");
 
-    private static final Pattern FORTH = word("e|n|(?:east|north)(?:wards?)?");
-    private static final Pattern MINUTES = word("m|min");
-    private static final Pattern PLUS = Pattern.compile("(?i)\\+(?![0-9])|\\bpos|\\bplus");
-    private static final Pattern MINUS =
-            Pattern.compile("(?i)(?<![a-z0-9])[−-](?![0-9])|[−-](?![a-z0-9])|\\bneg|\\bminus|\\bbelow|<\\s?+0");
+    /** A dash that may only join two words. */
+    private static final Pattern HYPHEN = Pattern.compile("(?<= )-(?= )|(?<=\\p{L})-(?=[\\p{L}\\d])|(?<=\\d)-(?=\\d)");
+
+    private static final Pattern WORD =
+            Pattern.compile("\\+ve\\b|(?:below|<) ?(?:0|zero)\\b|to the\\b|\\p{L}++(?:['’]s)?|\\d++|\\S");
+
+    /**
+     * A symbol for each known word. {@code ~} is a dash that may be a minus or not, and {@code !} a word about sides or
+     * signs that is not understood. The first that matches counts.
+     */
+    private static final List<Map.Entry<Pattern, String>> SYMBOLS = List.of(
+            symbol("n|north(?:wards?|ing)?", "N"),
+            symbol("e|east(?:wards?|ing)?", "E"),
+            symbol("s|south(?:wards?)?", "S"),
+            symbol("w|west(?:wards?)?", "W"),
+            symbol("\\+(?:ve)?|pos|positive|plus", "+"),
+            symbol("−|neg|negative|minus|(?:below|<) ?(?:0|zero)", "-"),
+            symbol("-", "~"),
+            symbol("[,;()\\[\\]]", ","),
+            symbol(
+                    "[.:=/&°±]|deg|degs|degrees?|dec|decimal|dd|signed|gps|lat|latitudes?|lon|long|lng|longitudes?"
+                            + "|x|y|values?|numbers?|is|are|as|for|if|in|of|means|and|or|the|to the|use|with"
+                            + "|greenwich|prime|meridian|equator|hemisphere",
+                    ""),
+            symbol(
+                    ".*(?:west|south).*|(?:east|north|negat|positiv|invert|invers|revers|flip|opposit).*"
+                            + "|signs?|unsigned|abs|absolute|o|oeste|ouest|ovest|sud|süd|sur|sul",
+                    "!"));
+
+    private static final String PAIR = "(?:NS|SN|EW|WE)";
+    private static final String CLAUSE = "(?:(?:[NE]++\\+|\\+[NE]++|[SW]++,?-|-[SW]++)++|" + PAIR + "++|[NE]++"
+            + "|(?:NS|EW)\\+-|(?:SN|WE)-\\+|\\+-(?:NS|EW)|-\\+(?:SN|WE))";
+
+    /** All the ways to say, in symbols, that north and east are positive. */
+    private static final Pattern USUAL = Pattern.compile(",*+(?:\\+-,*+|(?:" + CLAUSE + "(?:,++|$))*+)");
+
+    private static final Pattern OF_LATITUDE = Pattern.compile("lat|latitude|n|s|north.*|south.*");
+    private static final Pattern OF_LONGITUDE = Pattern.compile("lon|long|lng|longitude|e|w|east.*|west.*");
 
     private Heading() {}
 
-    private static Pattern word(String choices) {
-        return Pattern.compile("(?i)(?<![a-z])(?:" + choices + ")(?![a-z])");
+    private static Map.Entry<Pattern, String> symbol(String words, String symbol) {
+        return Map.entry(Pattern.compile(words), symbol);
     }
 
-    static boolean isInRadians(String name) {
+    /** Why a column of this name cannot be taken for this field as it is, to follow the name in a message. */
+    static Optional<String> doubt(Field field, String name) {
         Matcher brackets = BRACKETS.matcher(name);
-        return brackets.find() && has(RADIANS, brackets.group()) && !has(DEGREES, brackets.group());
-    }
-
-    /** Whether it says that west or south is positive, names only that side and gives it no sign, or leaves the signs in doubt. */
-    static boolean countsBackwards(String name) {
-        Matcher brackets = BRACKETS.matcher(name);
+        boolean coordinates = field == Field.LAT || field == Field.LON || field == Field.POSITION;
         // "Latitude(s)" is a plural.
-        if (!brackets.find() || name.endsWith("e(s)")) {
-            return false;
+        if (!coordinates || !brackets.find() || (brackets.group().equals("(s)") && name.endsWith("e(s)"))) {
+            return Optional.empty();
         }
-        String unit = REMARKS.matcher(AFTER_UNIT.matcher(brackets.group()).replaceAll(" "))
-                .replaceAll(",");
-        boolean namesAll = Stream.of(BACK, FORTH, PLUS, MINUS).allMatch(pattern -> has(pattern, unit));
-        // A remark before or after them makes the first and the last disagree.
-        if (namesAll && pairsBackwards(unit, IntStream::min) == pairsBackwards(unit, IntStream::max)) {
-            return pairsBackwards(unit, IntStream::min);
+        String remark = tidy(brackets.group());
+        List<String> words = words(remark);
+        if (has(OTHER_UNIT, words)) {
+            return Optional.of("speaks of another unit, such as metres, minutes or radians; convert it to decimal"
+                    + " degrees, and take that out of its name");
         }
-        for (String clause : BETWEEN_CLAUSES.splitAsStream(unit).toList()) {
-            boolean back = has(BACK, clause);
-            boolean minus = has(MINUS, clause);
-            if (back != has(FORTH, clause) && minus != has(PLUS, clause)) {
-                return back != minus;
-            }
+        if (!hasUsualSigns(remark)) {
+            return Optional.of("may count towards the west or south; see that those degrees are negative, and take"
+                    + " the remark out of its name");
         }
-        return namesAll || (has(BACK, unit) && !has(FORTH, unit) && !has(MINUTES, unit) && !has(MINUS, unit));
+        boolean latitude = has(OF_LATITUDE, words);
+        if (latitude != has(OF_LONGITUDE, words) && field == (latitude ? Field.LON : Field.LAT)) {
+            return Optional.of("would be the " + field.label() + ", but speaks of the other coordinate; call the"
+                    + " columns lat and lon");
+        }
+        return Optional.empty();
     }
 
-    /** Sides and signs come in the same order, whether they alternate or not: "W+ E-", "+W -E", "W/E +/-". */
-    private static boolean pairsBackwards(String unit, Function<IntStream, OptionalInt> mention) {
-        ToIntFunction<Pattern> at =
-                pattern -> mention.apply(pattern.matcher(unit).results().mapToInt(MatchResult::start))
-                        .orElseThrow();
-        return (at.applyAsInt(BACK) > at.applyAsInt(FORTH)) == (at.applyAsInt(PLUS) > at.applyAsInt(MINUS));
+    /** In lower case, without asides, and with {@code −} for each dash that is surely a minus. */
+    private static String tidy(String remark) {
+        String plain = JOINT.matcher(remark)
+                .replaceAll(" ")
+                .replaceAll("\\bo\\b|[º˚]", "°")
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("[−\\p{Pd}]", "-")
+                .replaceAll("[\\s\\h]++", " ")
+                .replaceAll("-ve\\b", " negative");
+        return SURE_MINUS.matcher(ASIDE.matcher(plain).replaceAll(" ° ")).replaceAll("−");
     }
 
-    private static boolean has(Pattern pattern, String text) {
-        return pattern.matcher(text).find();
+    private static boolean hasUsualSigns(String remark) {
+        String joined = symbols(HYPHEN.matcher(remark).replaceAll(" "));
+        if (joined.matches("[,?]*+") || USUAL.matcher(joined).matches()) {
+            return true;
+        }
+        // Where one side is said to be positive, a dash beside the other is its minus: "W- E+".
+        String signed = symbols(remark).replace('~', '-');
+        return signed.contains("+") && USUAL.matcher(signed).matches();
+    }
+
+    /** With {@code ?} for a word that is not known. */
+    private static String symbols(String remark) {
+        return words(remark).stream()
+                .map(word -> SYMBOLS.stream()
+                        .filter(symbol -> symbol.getKey().matcher(word).matches())
+                        .map(Map.Entry::getValue)
+                        .findFirst()
+                        .orElse("?"))
+                .collect(Collectors.joining());
+    }
+
+    private static List<String> words(String remark) {
+        return WORD.matcher(remark).results().map(MatchResult::group).toList();
+    }
+
+    private static boolean has(Pattern word, List<String> words) {
+        return words.stream().anyMatch(word.asMatchPredicate());
     }
 }

@@ -7,7 +7,6 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
@@ -49,15 +48,13 @@ final class JsonReader {
     private final Rows rows;
     private final Map<Field, String> featureColumns = new EnumMap<>(Field.class);
     private final Map<List<String>, Columns> shapes = new HashMap<>();
-    /** The paths of lists that had items. */
-    private final Set<String> taken = new HashSet<>();
-    /** By path, the first line of what was there instead of a list of items. */
-    private final Map<String, Long> passedOver = new HashMap<>();
+    private final JsonLists lists;
     /** Whether the group that is being searched has named such a crs. */
     private boolean inForeignCrs;
 
     JsonReader(Rows rows) {
         this.rows = rows;
+        lists = new JsonLists(rows);
         featureColumns.put(Field.LAT, JsonRecord.LAT);
         featureColumns.put(Field.LON, JsonRecord.LON);
         featureColumns.putAll(rows.chosen);
@@ -143,13 +140,19 @@ final class JsonReader {
     private void readValue(JsonParser json, boolean wrapper, LongSupplier line) {
         if (json.isExpectedStartArrayToken()) {
             readItems(json, line);
-            return;
+            lists.endValue(true);
+        } else {
+            lists.endValue(readItemOrWrapper(json, wrapper, line));
         }
+    }
+
+    /** Returns whether it had lists of items. */
+    private boolean readItemOrWrapper(JsonParser json, boolean wrapper, LongSupplier line) {
         long firstLine = line.getAsLong();
         JsonRecord record = new JsonRecord();
         boolean found = readObject(json, record, wrapper, line, () -> {});
         if (!found && !isItem(record)) {
-            found = findNestedLists(record, "", firstLine);
+            found = findNestedLists(record, JsonPath.TOP, firstLine);
         }
         if (!found) {
             if (wrapper && isItem(record)) {
@@ -157,10 +160,11 @@ final class JsonReader {
             }
             accept(firstLine, record);
         }
+        return found;
     }
 
     /** As {@link #findLists}, in the members of an object that has been read whole and is no item. */
-    private boolean findNestedLists(JsonRecord record, String prefix, long line) {
+    private boolean findNestedLists(JsonRecord record, JsonPath path, long line) {
         boolean outer = inForeignCrs;
         int crs = record.names.indexOf("crs");
         inForeignCrs |= crs >= 0 && Crs.isForeign(record.cells.get(crs));
@@ -168,7 +172,7 @@ final class JsonReader {
         try {
             for (Map.Entry<String, String> member : record.nested.entrySet()) {
                 found |= JsonText.read(
-                        member.getValue(), inner -> findLists(inner, prefix + member.getKey(), () -> line));
+                        member.getValue(), inner -> findLists(inner, path.member(member.getKey()), () -> line));
             }
         } finally {
             inForeignCrs = outer;
@@ -203,7 +207,7 @@ final class JsonReader {
                 record.foreignCrs |= Crs.isForeign(JsonText.of(json));
             } else if (token.isStructStart() && collection) {
                 beforeList.run();
-                found |= findLists(json, name, line);
+                found |= findLists(json, JsonPath.TOP.member(name), line);
             } else {
                 record.add(name, json);
             }
@@ -216,41 +220,70 @@ final class JsonReader {
     }
 
     /** Reads the items of the arrays in this member of a wrapper, and returns whether any is a list of items. */
-    private boolean findLists(JsonParser json, String path, LongSupplier line) {
+    private boolean findLists(JsonParser json, JsonPath path, LongSupplier line) {
         if (json.isExpectedStartArrayToken()) {
             return readIfItems(json, path, line);
         }
         boolean found = false;
         if (json.isExpectedStartObjectToken()) {
             // Converters from XML write a list of one as its element.
-            if (taken.contains(path)) {
-                readValue(json, false, line);
+            if (lists.isTaken(path)) {
+                readItemOrWrapper(json, false, line);
                 return true;
             }
-            passOver(path, line.getAsLong());
+            long firstLine = line.getAsLong();
+            List<String> names = new ArrayList<>();
             boolean foreignCrs = false;
             for (String name = json.nextName(); name != null; name = json.nextName()) {
                 boolean object = json.nextToken() == JsonToken.START_OBJECT;
+                if (names.size() < MAX_MEMBERS && !isNameOfAPlace(name, json)) {
+                    names.add(name);
+                }
                 boolean crs = name.equals("crs") && !json.isExpectedStartArrayToken();
                 if (crs) {
                     foreignCrs = Crs.isForeign(JsonText.of(json));
                 } else if (foreignCrs && LISTS.contains(name)) {
                     found = true;
                 } else {
-                    found |= findLists(json, path + "." + name, line);
+                    found |= findLists(json, path.member(name), line);
                 }
                 // A text of that name counts only beside a list of items.
                 if (foreignCrs && (found || (crs && object))) {
                     throw new BadFileException("line " + line.getAsLong() + ": " + Crs.FOREIGN);
                 }
             }
+            passOverObject(path, firstLine, names, found);
         }
         return found;
     }
 
+    /** As in {@code "location": "Berlin"}, which is no position. */
+    private boolean isNameOfAPlace(String name, JsonParser json) {
+        return json.hasToken(JsonToken.VALUE_STRING)
+                && Columns.score(List.of(name), rows.chosen) == 2
+                && CharMatcher.inRange('0', '9').matchesNoneOf(json.getString());
+    }
+
+    /** Only the names of its members tell what it is, since it may have been too large to hold. */
+    private void passOverObject(JsonPath path, long line, List<String> members, boolean hasLists) {
+        List<String> names = new ArrayList<>(members);
+        rows.chosen.values().stream()
+                .filter(column -> members.stream().anyMatch(member -> column.startsWith(member + ".")))
+                .forEach(names::add);
+        int score = Columns.score(names, rows.chosen);
+        boolean feature = names.contains("properties") && (score == 2 || names.contains("geometry"));
+        if (!hasLists && (score == 3 || feature)) {
+            lists.leaveOutItem(path, line);
+        } else if (score > 0 && lists.isKindTaken(path)) {
+            lists.rejectAsNoList(path, line);
+        } else {
+            lists.passOver(path, line, score > 0);
+        }
+    }
+
     /** An array is a list of items if it has one of the usual names, the path of another such list, or an element with a position. */
-    private boolean readIfItems(JsonParser json, String path, LongSupplier line) {
-        if (LISTS.contains(path)) {
+    private boolean readIfItems(JsonParser json, JsonPath path, LongSupplier line) {
+        if (LISTS.contains(path.text())) {
             readItems(json, line);
             return true;
         }
@@ -261,7 +294,7 @@ final class JsonReader {
             if (readObject(json, record, false, line, unplaced::search)) {
                 unplaced.hasLists = true;
             } else if (isItem(record)) {
-                take(path);
+                lists.take(path, firstLine);
                 unplaced.rejectAll();
                 accept(firstLine, record);
                 readItems(json, line);
@@ -275,7 +308,7 @@ final class JsonReader {
 
     /** The elements of a list before its first item. If it has none, they may be groups, with lists of their own. */
     private final class Unplaced {
-        private final String path;
+        private final JsonPath path;
         private final List<Map.Entry<Long, JsonRecord>> held = new ArrayList<>();
         /** Of those that are no longer held, and are no groups. */
         private final LongStream.Builder lines = LongStream.builder();
@@ -284,7 +317,7 @@ final class JsonReader {
 
         boolean hasLists;
 
-        Unplaced(String path) {
+        Unplaced(JsonPath path) {
             this.path = path;
         }
 
@@ -296,10 +329,9 @@ final class JsonReader {
         }
 
         void search() {
-            String prefix = path + "[].";
             List<Map.Entry<Long, JsonRecord>> others = new ArrayList<>();
             for (Map.Entry<Long, JsonRecord> element : held) {
-                if (findNestedLists(element.getValue(), prefix, element.getKey())) {
+                if (findNestedLists(element.getValue(), path.element(), element.getKey())) {
                     hasLists = true;
                 } else {
                     others.add(element);
@@ -308,7 +340,7 @@ final class JsonReader {
             held.clear();
             for (Map.Entry<Long, JsonRecord> element : others) {
                 JsonRecord record = element.getValue();
-                if (!isEmptyGroup(record, prefix)) {
+                if (!isEmptyGroup(record)) {
                     lines.add(element.getKey());
                     if (record.overfull || Columns.score(record.names, rows.chosen) > 0) {
                         strayLines.add(element.getKey());
@@ -317,53 +349,36 @@ final class JsonReader {
             }
         }
 
-        private boolean isEmptyGroup(JsonRecord record, String prefix) {
-            return hasLists
-                    && record.names.stream()
-                            .map(name -> prefix + name)
-                            .anyMatch(member -> taken.stream()
-                                    .anyMatch(list -> list.equals(member) || list.startsWith(member + ".")));
+        private boolean isEmptyGroup(JsonRecord record) {
+            return hasLists && record.names.stream().map(path::member).anyMatch(lists::isTakenAtOrUnder);
         }
 
         void rejectAll() {
-            reject(lines);
+            reject(lines.build());
             held.forEach(element -> accept(element.getKey(), element.getValue()));
         }
 
         /** The list has ended. Returns whether it counts, as one of groups or of bad rows. */
         boolean finish() {
             search();
-            if (hasLists) {
-                reject(strayLines);
-            } else if (taken.contains(path)) {
-                reject(lines);
+            long[] strays = strayLines.build().toArray();
+            if (!hasLists && lists.isTaken(path)) {
+                reject(lines.build());
                 return true;
-            } else {
-                lines.build().findFirst().ifPresent(first -> passOver(path, first));
             }
-            return hasLists;
+            if (hasLists || (strays.length > 0 && lists.isKindTaken(path))) {
+                reject(LongStream.of(strays));
+                return true;
+            }
+            lines.build().findFirst().ifPresent(first -> lists.passOver(path, first, strays.length > 0));
+            if (strays.length > 0) {
+                lists.leaveOutList(path);
+            }
+            return false;
         }
 
-        private void reject(LongStream.Builder which) {
-            which.build().forEach(line -> rows.reject(line, "it has no id and position"));
-        }
-    }
-
-    private void passOver(String path, long line) {
-        if (passedOver.size() < MAX_SHAPES) {
-            passedOver.putIfAbsent(path, line);
-        }
-    }
-
-    /** Lists at one path, as in each of many regions, are of one kind. */
-    private void take(String path) {
-        rows.note(path, () -> "items are taken from the list " + Columns.quote(path));
-        if (taken.size() < MAX_SHAPES) {
-            taken.add(path);
-        }
-        Long line = passedOver.remove(path);
-        if (line != null) {
-            rows.reject(line, "here " + Columns.quote(path) + " is no list of items with an id and a position");
+        private void reject(LongStream which) {
+            which.forEach(line -> rows.reject(line, "it has no id and position"));
         }
     }
 

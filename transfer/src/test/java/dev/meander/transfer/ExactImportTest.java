@@ -128,7 +128,27 @@ class ExactImportTest {
                 "lat,lon (degrees west; no minus sign)",
                 "lat,lon (west positive and east negative)",
                 "lat,lon (deg W / negative = E)",
-                "lat,lon (dec-deg west of Greenwich)"
+                "lat,lon (dec-deg west of Greenwich)",
+                "lat,lon (east - negative)",
+                "lat,lon (negative - east)",
+                "lat,lon (E - negative)",
+                "lat,lon (east – negative)",
+                "lat,lon (east; negative)",
+                "lat,lon (east < 0)",
+                "lat,lon (east is -ve)",
+                "lat,lon (degrees -E)",
+                "lat,lon (E=-1; W=+1)",
+                "lat,lon (West- decimal degrees)",
+                "lat,lon (Degrees West From Greenwich)",
+                "lat,lon (east to west)",
+                "lat,lon (east not positive)",
+                "lat,lon (W/E; +/-)",
+                "lat,lon (degrees east; sign reversed)",
+                "lat,lon (absolute value)",
+                "lat,lon (times -1)",
+                "lat,lon (negative)",
+                "lat,lon (degw)",
+                "lat,lon (grados oeste)"
             })
     void aHeaderThatCountsWestOrSouthIsRefused(String names) {
         assertThatThrownBy(() -> read("a.csv", "id," + names + "\na,40.7,74\n"))
@@ -143,7 +163,7 @@ class ExactImportTest {
     @ValueSource(
             strings = {
                 "lat (south is negative),lon (-W)",
-                "lat (D M S),lon (+E -W)",
+                "lat,lon (+E -W)",
                 "lat (N+ S-),lon (W- E+)",
                 "lat (N/S +/-),lon (degrees east; west negative; east positive)",
                 "lat (N+; S-; N/A if unknown),lon (east positive; west negative; e.g. -71.06)",
@@ -153,7 +173,21 @@ class ExactImportTest {
                 "lat (- for south),lon (W = -)",
                 "lat (south is below 0),lon (South Africa)",
                 "lat (degrees north -90..+90),lon (degrees east -180 to 180)",
-                "Latitude(s),Longitude(s)"
+                "Latitude(s),Longitude(s)",
+                "lat (degrees_north),lon (degrees_east)",
+                "Latitude (°N),Longitude (°E)",
+                "lat (degN),lon (degrees East of Greenwich)",
+                "lat (north - positive),lon (decimal degrees - E)",
+                "lat (+ve north),lon (positive to the east)",
+                "lat (negative for south and west),lon (west is negative; WGS-84)",
+                "Latitude (generated),Longitude (GPS - raw)",
+                "lat (+/- 5 m),lon (signed decimal degrees)",
+                "lat [-],lon (+/-)",
+                "Y (latitude),X (longitude)",
+                "lat (EPSG:4326),lon (e.g. -71.06)",
+                "lat (driver's),lon (DD.dddd)",
+                "lat (oN),lon (between -180.0 and 180.0)",
+                "lat (N-S),lon (degrees east; 0-360)"
             })
     void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
         assertThat(read("a.csv", "id," + names + "\na,40.7,-74\n").items()).containsExactly("default/a 40.7 -74.0 ");
@@ -164,6 +198,31 @@ class ExactImportTest {
         assertThatThrownBy(() -> read("a.csv", "id,lat,lon (radians; WGS84)\na,0.7,1.2\n"))
                 .isInstanceOf(BadFileException.class)
                 .hasMessageContaining("radians");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(rad) (converted from degrees)", "(m)", "[gon]", "(arcsec)", "(DD.MMSS)", "(D M S)"})
+    void anotherUnitIsRefused(String unit) {
+        assertThatThrownBy(() -> read("a.csv", "id,lat,lon " + unit + "\na,0.7,1.2\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("another unit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lat_lon (rad)", "lat_lon (°N °W)", "lon_lat (west positive)"})
+    void theHeadingOfAPositionInOneCellCountsToo(String name) {
+        assertThatThrownBy(() -> read("a.csv", "id," + name + "\na,0.7 1.2\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining(name);
+        assertThat(read("a.csv", "id,lat_lon (°N °E)\na,0.7 1.2\n").items()).containsExactly("default/a 0.7 1.2 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X (latitude),Y (longitude)", "X (north),Y (east)"})
+    void aHeadingThatNamesTheOtherCoordinateIsRefused(String names) {
+        assertThatThrownBy(() -> read("a.csv", "id," + names + "\na,1,2\n"))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContaining("other coordinate");
     }
 
     @Test
@@ -243,6 +302,70 @@ class ExactImportTest {
                 .extracting(Row::id)
                 .containsExactly("a", "b");
         assertThat(read("a.json", "{`r`:[" + single + "," + list + "]}").bad).hasSize(1);
+    }
+
+    @Test
+    void theOnlyItemOfAnOnlyGroupIsRead() {
+        Reading reading = read(
+                "a.json",
+                "{`countries`:[{`region`:[{`station`:[{`id`:`a`,`lat`:1,`lon`:2}]}]},"
+                        + "{`region`:{`station`:{`id`:`b`,`lat`:1,`lon`:2}}}]}");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("a", "b");
+        assertThat(reading.bad).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{`stations`:[{`id`:`b`}]}",
+                "{`stations`:{`id`:`b`}}",
+                "{`stations`:{`id`:`b`,`lat`:1,`lon`:2}}",
+                "{`id`:`b`,`lat`:1,`lon`:2}",
+                "{`type`:`Feature`,`geometry`:{`type`:`Point`,`coordinates`:[2,1]},`properties`:{`id`:`b`}}"
+            })
+    void aGroupUnderAKeyOfItsOwnHidesNoRow(String south) {
+        String north = "{`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}";
+        for (String file : List.of("{`north`:%1$s,`south`:%2$s}", "{`south`:%2$s,`north`:%1$s}")) {
+            Reading reading = read("a.json", file.formatted(north, south));
+            assertThat(reading.rows).extracting(Row::id).containsExactly("a");
+            assertThat(reading.bad).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "`meta`:{`stations`:{`count`:1}}",
+                "`meta`:{`stations`:[`id`,`lat`,`lon`]}",
+                "`meta`:{`id`:`reply`,`location`:`Berlin`}",
+                "`center`:{`lat`:1,`lon`:2}",
+                "`plan`:{`routes`:[{`stations`:[{`id`:`a`}]}]}"
+            })
+    void whatElseAWrapperHasIsNoBadRow(String member) {
+        String data = "`data`:{`id`:`city`,`lat`:1,`lon`:2,`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}";
+        for (String file : List.of("{%1$s,%2$s}", "{%2$s,%1$s}")) {
+            Reading reading = read("a.json", file.formatted(data, member));
+            assertThat(reading.rows).extracting(Row::id).containsExactly("a");
+            assertThat(reading.bad).isEmpty();
+        }
+    }
+
+    @Test
+    void manyKeysBeforeAGroupDoNotHideIt() {
+        String keys =
+                IntStream.range(0, 3000).mapToObj(i -> "`k" + i + "`:{`id`:1}").collect(Collectors.joining(","));
+        String file = "{`index`:{" + keys + "},`r`:[%s{`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}]}";
+        assertThat(read("a.json", file.formatted("{`stations`:[{`id`:`b`}]},")).bad)
+                .hasSize(1);
+        assertThat(read("a.json", file.formatted("")).bad).isEmpty();
+    }
+
+    @Test
+    void aListWithoutPositionsUnderANameOfItsOwnIsReported() {
+        Reading reading = read("a.json", "{`north`:[{`id`:`a`,`lat`:1,`lon`:2}],`south`:[{`id`:`b`}]}");
+        assertThat(reading.notes).anyMatch(note -> note.contains("\"south\""));
+        KnownIssue.shows(
+                "bad rows", () -> assertThat(reading.bad).as("bad rows").hasSize(1));
     }
 
     @Test
