@@ -38,6 +38,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
+- [`recover` let a finished drop take items that it had spared](a-revived-drop-takes-what-it-spared.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
@@ -113,8 +114,6 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Two joined tables were saved with their coordinates swapped](joined-tables-swap-coordinates.md)
 - [Two joined tables could swap the columns that hold no position](joined-tables-swap-other-columns.md)
 - [A burst of moves filled the disks with kept rows, and the room did not come back](kept-rows-fill-the-disks.md)
-- [After over 16,384 writes in doubt and a restore from old disks, a client saves nothing](many-doubts-block-all-writes.md)
-- [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
@@ -127,6 +126,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [With a long lease, one server's death left writes in doubt](long-lease-outlasts-receipts.md)
 - [A few long Redis commands killed a gateway](long-redis-commands-killed-a-gateway.md)
 - [A nearly full follower stopped merging its runs, and halted for lack of file descriptors](low-space-piles-up-runs.md)
+- [After over 16,384 writes in doubt and a restore from old disks, a client saves nothing](many-doubts-block-all-writes.md)
 - [Many small layers ran a server out of memory](many-layers-exhaust-the-heap.md)
 - [Ground that failed every call was amber, and "choosing a leader"](map-amber-without-majority.md)
 - [When many items fell due at once, expiry crawled and clients were refused](mass-expiry-crawls.md)
@@ -142,6 +142,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` took an old home for a damaged one, and brought deleted items back](old-home-undoes-deletes.md)
 - [The `recover` of 0.3.0 gave up a running server of an upgraded cluster](old-recover-gives-up-a-survivor.md)
 - [A quoted TSV cell was cut to its first line](old-tsv-export-cut.md)
+- [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
 - [One server's wrong clock took the time from a backup's items, and added it to new ones](one-wrong-clock-changes-time-left.md)
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
@@ -206,9 +207,9 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
 - [`recover` missed a bad block in a range that a copy's log absorbs](survey-misses-a-bad-block-behind-a-merge.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
+- [Items expire early after three machines of four were paused, though the fourth ran on](three-paused-machines-of-four-expire-early.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
-- [Items expire early after three machines of four were paused, though the fourth ran on](three-paused-machines-of-four-expire-early.md)
 - [Items expire early after two machines of three were paused, though the third ran on](two-paused-machines-expire-early.md)
 - [An answer was stale when the client's and the server's clocks both stopped](two-stopped-clocks-stale-answer.md)
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)

@@ -344,6 +344,27 @@ class DropScenarioTest {
         assertEmptied(stage);
     }
 
+    /** The homes have one stamp for all the drops that they have forgotten, and the ground has no row from since. */
+    @Test
+    void itDoesSoThoughTheGroundWasQuietSince() {
+        Stage stage = withHeldUpDrop();
+        call(stage, client -> client.dropLayer("scooters")).join();
+        stage.place(Key.FIRST, stage.cluster.machines.subList(0, 3));
+        patchAll(stage);
+        passRetention(stage);
+        passRetention(stage);
+        call(stage, client -> client.dropLayer("lockers")).join();
+        Stream.of(0, 1, 3, 4).map(stage.cluster.machines::get).forEach(machine -> machine.stop(true));
+        loseSteps(stage, _ -> false);
+        new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
+    }
+
     /** The ground has one stamp for all but the latest layers. */
     @Test
     void itDoesSoThoughManyLayersWereDroppedMeanwhile() {
@@ -662,6 +683,45 @@ class DropScenarioTest {
         machines.get(2).restore(copy);
         machines.forEach(Machine::start);
         new Operator(stage.cluster).recover();
+        stage.world.runFor(15 * World.SECONDS);
+
+        assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);
+    }
+
+    /** Its own home and the ground go back to the middle of the drop, which the distant home has since forgotten. */
+    @ParameterizedTest
+    @ValueSource(strings = {"serving", "revived", "damaged"})
+    void aDropThatARecoveryBringsBackSparesWhatItSparedBefore(String distantHome) {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        stage.cluster.startServers(3);
+        stage.world.runFor(5 * World.SECONDS);
+        stage.place(Key.FIRST, machines.subList(6, 9));
+        loseErasures(stage, _ -> true);
+        stage.world.runFor(10 * World.SECONDS);
+        stage.populate(BIKES);
+        stage.world.runFor(2 * World.SECONDS);
+        DiskImage own = machines.get(2).drive.image.copy();
+        DiskImage ground = machines.get(8).drive.image.copy();
+        withoutPlanner(stage);
+        stage.world.runFor(15 * World.SECONDS);
+        passRetention(stage);
+        passRetention(stage);
+        assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);
+
+        List<Machine> stopped = new ArrayList<>(machines);
+        stopped.removeAll(distantHome.equals("serving") ? machines.subList(3, 6) : List.of());
+        stopped.forEach(machine -> machine.stop(true));
+        Stream.of(0, 1, 3, 4, 6, 7).map(machines::get).filter(stopped::contains).forEach(Machine::wipe);
+        machines.get(2).restore(own);
+        machines.get(8).restore(ground);
+        if (distantHome.equals("damaged")) {
+            machines.get(5).drive.damage(Span.HOMES);
+        }
+        stopped.forEach(Machine::start);
+        loseSteps(stage, _ -> true);
+        new Operator(stage.cluster).recover();
+        loseSteps(stage, _ -> false);
         stage.world.runFor(15 * World.SECONDS);
 
         assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);

@@ -94,6 +94,7 @@ final class Surveyor {
                     () -> {
                         if (found.copy.getDamagedCount() > 0) {
                             found.copy.addAllCuts(cutsOf(found.record, tail));
+                            found.copy.setForgottenDrop(found.record.getMeta().getForgottenDrop());
                             found.copy.addAllPatches(tail.patches());
                         }
                         survey.addCopies(found.copy);

@@ -88,6 +88,7 @@ final class Harms {
         damagedHomes.add(Copy.newBuilder()
                 .setRange(RangeDescriptor.newBuilder().setSpan(copy.getRange().getSpan()))
                 .addAllCuts(copy.getCutsList())
+                .setForgottenDrop(copy.getForgottenDrop())
                 .setGeneration(generation)
                 .build());
     }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -129,14 +130,21 @@ final class UnfinishedDrops {
         if (underWay.isEmpty() && erased.isEmpty()) {
             return deletions;
         }
+        // What lies above the floor was not in the copy: an interrupted run has put it there.
+        Predicate<Evidence> inCopy =
+                each -> each.getKind() == Evidence.Kind.ITEM && (!revived || each.getVersion() <= page.getMark());
+        IdentityHashMap<RecoveryReply, Long> newestByHome = new IdentityHashMap<>();
+        page.getEvidenceList().stream()
+                .filter(inCopy)
+                .forEach(each -> newestByHome.merge(
+                        ranges.at(ItemName.of(each.getName()).homeKey()), each.getVersion(), Math::max));
         for (Evidence each : page.getEvidenceList()) {
             ItemName name = ItemName.of(each.getName());
             RecoveryReply home = ranges.at(name.homeKey());
             Missed drops = missedBy(home, name.layer());
             long upTo = Math.max(drops.upTo, cutWhenDamaged(name));
-            // What lies above the floor was not in the copy: an interrupted run has put it there.
-            boolean inCopy = each.getKind() == Evidence.Kind.ITEM && (!revived || each.getVersion() <= page.getMark());
-            if (inCopy && escapes(name, each.getCell(), home, drops.unseen, revived)) {
+            long forgotten = revived ? forgottenDrop(name, home, newestByHome.getOrDefault(home, 0L)) : 0;
+            if (inCopy.test(each) && escapes(name, each.getCell(), home, drops.unseen, revived, forgotten)) {
                 deletions.add(deletion(each, each.getVersion()));
             } else if (upTo != 0 && (each.getVersion() <= upTo || each.getKind() == Evidence.Kind.HOME)) {
                 // An item that was put again must not be set back to before the drop.
@@ -184,14 +192,35 @@ final class UnfinishedDrops {
     }
 
     /**
+     * The highest stamp of a drop that may have ended after the ground's copy, and whose cut the item's home has forgotten.
+     * It would have cleared that cut under a higher version than any that it gave to a row of the copy.
+     *
+     * @param inCopy one such version
+     */
+    private long forgottenDrop(ItemName name, RecoveryReply home, long inCopy) {
+        if (beganEmpty(home)) {
+            return damagedCopiesOf(name).stream()
+                    .mapToLong(Copy::getForgottenDrop)
+                    .max()
+                    .orElse(0);
+        }
+        return inCopy < home.getMeta().getForgotten() ? home.getMeta().getForgottenDrop() : 0;
+    }
+
+    private static boolean beganEmpty(RecoveryReply home) {
+        return RangeMetas.isRevived(home) && home.getMeta().getMarkWhenLost() == 0;
+    }
+
+    /**
      * Whether a drop takes the item though a backdated cut may be too low for it. No drop
      * ends before all ground has erased it, so ground that has not holds nothing from after its end. But a home that has
-     * its cut has had its turn, and what is newer may stay.
+     * its cut, or may have forgotten it, has had its turn, and what is newer may stay.
      */
-    private boolean escapes(ItemName name, long cell, RecoveryReply home, List<Drop> unseen, boolean revived) {
+    private boolean escapes(
+            ItemName name, long cell, RecoveryReply home, List<Drop> unseen, boolean revived, long forgottenDrop) {
         List<Cut> cuts = new ArrayList<>(home.getMeta().getCutsList());
-        if (RangeMetas.isRevived(home) && home.getMeta().getMarkWhenLost() == 0) {
-            // It has begun empty, so only a damaged copy can tell that it had no cut.
+        if (beganEmpty(home)) {
+            // Only a damaged copy can tell that it had no cut.
             List<Copy> copies = damagedCopiesOf(name);
             if (copies.isEmpty()) {
                 return false;
@@ -200,7 +229,7 @@ final class UnfinishedDrops {
         }
         Key key = name.groundKey(cell);
         RangeMeta ground = ranges.at(key).getMeta();
-        return Stream.concat(underWay.stream(), unseen.stream())
+        return Stream.concat(underWay.stream().filter(drop -> drop.getStamp() > forgottenDrop), unseen.stream())
                 .filter(drop -> drop.getLayer().equals(name.layer())
                         && !Erasures.lacking(ground, revived, drop, Span.of(key))
                                 .isEmpty())

@@ -1,0 +1,19 @@
+# `recover` let a finished drop take items that it had spared
+
+**Found by** the simulator's seed 1578, in CI, once other fixes had shifted its schedule.
+
+**How it showed.** An item was put during a drop, after its home's cut, and rightly stayed when the drop succeeded. Seconds later a disaster set the layer's own home and the item's ground back to copies from the middle of the drop. The item was on a disk, and `recover` deleted it and listed nothing.
+
+**Cause.** An earlier fix, [of drops that stayed partial](drop-in-doubt-stays-partial.md). The drop looked unfinished, and such a drop takes all that unerased ground holds unless the item's home has its cut. That home's copy was current. It had cut, cleared and, after the retention, forgotten, and so it passed for one that the drop had not reached. A home that had served throughout, or whose last copy was damaged, was misread in the same way.
+
+My first guess was that the home's note of forgotten drops had been lost in a split or a merge, and that its backdated cut was too high. The note was there: this rule never read it.
+
+**Fix.** On revived ground, the rule passes over a drop that the home may have forgotten. Damaged copies now report that note too. Ground that was not revived needs no such care: while it has not erased a drop, no home has cleared it.
+
+The note is one stamp for all layers, so a later drop of any layer makes a home look as if it had forgotten this one. A home clears a cut under a version above all that it gave to rows of unerased ground. So a row in the ground's copy that is newer than all which the home has forgotten proves that it never cleared this drop. Asking that of the item's own row was not enough: `itDoesSoThoughAnotherLayerWasDroppedMeanwhile` kept 15 of 40 items. Any row of that home on the same page of the scan now serves.
+
+The first two forms of the test passed without the fix. In one the revived drop ran on before the comparison. In the other its steps to the ground stayed within one server, where the simulated network cannot lose them.
+
+**Cost.** A drop in doubt spares patched items again in one case: their ground and the drop's own home are revived, their home has forgotten a later drop of another layer, and no such row is found. A repeat of the drop takes them. A stamp for each layer in the home, as the ground has, would narrow that, and was not tried.
+
+**Test.** `DropScenarioTest.aDropThatARecoveryBringsBackSparesWhatItSparedBefore`, which kept 17 to 24 of 40 items without the fix. `itDoesSoThoughTheGroundWasQuietSince` is the expected failure for the cost.
