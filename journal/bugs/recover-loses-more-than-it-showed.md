@@ -33,9 +33,12 @@ The first rule had no exception, and so would stop a restore from snapshots in w
 
 A run is held to the looks that it finds. If a later look has left no trace within reach, the run may so lose what an earlier one showed. Only `--plan` names one look.
 
+A model testing the operator's tools then found the next gap. A run with no look rightly began, since all disks answered, and stopped when the server with the best copy died after the fence. Its rerun went on without that server, and
+lost 50 of 100 items: the fence had given the disk up, so it no longer counted as silent. A run that finds no look now saves its first plan as one before it fences.
+
 **Cost.** A script that runs `recover --accept-loss` with a disk lost, and never looks, now stops with nothing changed. The steps of 0.3.0 have the look, so one that follows them goes on.
 A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
 
 **Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`,
-`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`, `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed` and `noLookIsNeededIfEveryCopyIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
+`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`, `aRerunIsHeldToTheCopiesOfARunThatFoundNoLook`, `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed` and `noLookIsNeededIfEveryCopyIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
 and the refusal in `aFounderThatIsGivenUpJoinsAgainThoughItWasToldOfNoOtherServer`. In the other simulated runs the operator starts with a look that showed every disk as silent, so that their timing stays as it was.

@@ -18,7 +18,9 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,27 @@ class RecoveryLimitsScenarioTest {
         cluster.machines.forEach(Machine::start);
         stranger().begin(true).await();
         assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+    }
+
+    /** The first run's fence has given up the disk of the best copy, so the second does not count it as silent. */
+    @Test
+    void aRerunIsHeldToTheCopiesOfARunThatFoundNoLook() {
+        DiskImage old = n1.drive.image.copy();
+        write(Edit.put(bike(1), PARIS));
+        List.of(n1, n2).forEach(machine -> machine.stop(true));
+        n1.restore(old);
+        List.of(n1, n2).forEach(machine -> machine.drive.setAside());
+        cluster.machines.forEach(Machine::start);
+        Operator.Run first = stranger().begin(true);
+        cluster.network.setCensor(
+                message -> message.getRecovery().hasRevive() ? Message.getDefaultInstance() : message);
+        cluster.await("the fence", 120, () -> first.hasSaid("Founding"));
+        first.interrupt();
+        n2.stop(true);
+        stage.world.runFor(SECONDS);
+        cluster.network.setCensor(message -> message);
+
+        assertWaitsForTheBestCopy(stranger());
     }
 
     private Operator stranger() {

@@ -1,6 +1,7 @@
 package dev.meander.server.recovery.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ final class Consent {
 
     private SpanSet withoutCopy = new SpanSet();
     private SpanSet damaged = new SpanSet();
+    private boolean holdsReruns;
 
     Consent(Session session, Census.Taker surveys, @Nullable String code, List<Look> looks) {
         this.session = session;
@@ -103,6 +106,18 @@ final class Consent {
                 throw refusal("a copy has more bad blocks than the last look showed", silent);
             }
         }
+    }
+
+    /**
+     * Before a fence. The disks that it gives up will not count as silent again, so a run that has found no look leaves
+     * its first plan as one.
+     */
+    CompletableFuture<Void> holdReruns(Census census, Plan plan, Looks kept) {
+        if (code != null || !looks.isEmpty() || holdsReruns) {
+            return completedFuture(null);
+        }
+        holdsReruns = true;
+        return kept.keep(census, termsOf(census, plan));
     }
 
     /** Its server answers on another disk, and no lost range has it, as when it has set an old copy aside by itself. */

@@ -224,6 +224,9 @@ public final class Recovery {
         return session.each(Sets.difference(state.plan.givenUp(), stale), node -> requireOutOfReach(node, census))
                 .thenCompose(_ -> {
                     consent.require(census, state.plan);
+                    return consent.holdReruns(census, state.plan, looks);
+                })
+                .thenCompose(_ -> {
                     progress.accept("Fencing the replicas of the lost ranges");
                     Fence.Builder fence = fenceFor(state);
                     return session.each(census.answers().entrySet(), answer -> {
