@@ -13,6 +13,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
 - [During an upgrade, a write after one in doubt halted the servers of 0.3.0](a-doubt-halts-old-servers.md)
 - [A drain stood still while a zone was out](a-drain-waited-for-a-zone.md)
+- [A drop of a layer in use said that it had deleted nothing](a-drop-counts-too-few.md)
 - [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
 - [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
@@ -101,13 +102,13 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A leader whose disk stopped answering reads kept its ranges, and their writes failed for good](hung-reads-stall-writes.md)
 - [64 idle connections locked a server's probes out](idle-connections-locked-probes-out.md)
 - [An idle server whose reads hung stayed ready and healthy](idle-server-hides-hung-reads.md)
+- [A dash in a heading hid its sign](import-dash-hides-sign.md)
 - [An import dropped cells and lists, and took west for east](import-drops-cells.md)
+- [An import dropped the only item of an only group](import-drops-group-of-one.md)
 - [An import misreported groups of items](import-misreports-groups.md)
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
 - [Most spellings of a westward heading were imported as east](import-takes-west-for-east.md)
-- [A dash in a heading hid its sign](import-dash-hides-sign.md)
-- [An import dropped the only item of an only group](import-drops-group-of-one.md)
 - [An interrupted `recover` never named the items that it gave up](interrupted-recover-hides-losses.md)
 - [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)

@@ -355,7 +355,7 @@ public final class HomeState implements RangeState {
             }
             cuts.put(cut.toBuilder()
                     .setCleared(nextVersion(0))
-                    .setDeleted(clearing.items)
+                    .setDeleted(cut.getDeleted() + clearing.items)
                     .setTracked(step.getTracked())
                     .build());
             rows.changedBefore(highestVersion);
@@ -550,6 +550,7 @@ public final class HomeState implements RangeState {
     private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
         int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
         items += grown;
+        cuts.countReplaced(name, old, row);
         expiring += Long.signum(row.deadline()) - Long.signum(old.deadline());
         if (counts != null) {
             counts.add(name, grown);

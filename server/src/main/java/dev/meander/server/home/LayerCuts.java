@@ -85,6 +85,21 @@ public final class LayerCuts {
         return !byLayer.isEmpty() && byLayer.get(name.layer()).stream().anyMatch(cut -> version <= cut.getVersion());
     }
 
+    /**
+     * A dropped item whose row is replaced will not be there to count when its cut is cleared. A cut of cluster version 1
+     * leaves it out, as on servers of 0.3.0.
+     */
+    void countReplaced(ItemName name, HomeRow old, HomeRow row) {
+        if (byLayer.isEmpty() || !old.exists() || (row.exists() && covers(name, row.version()))) {
+            return;
+        }
+        byLayer.get(name.layer()).stream()
+                .filter(cut -> cut.getTracked() && cut.getCleared() == 0 && old.version() <= cut.getVersion())
+                .findFirst()
+                .ifPresent(cut ->
+                        put(cut.toBuilder().setDeleted(cut.getDeleted() + 1).build()));
+    }
+
     /** The highest version that a drop has deleted in the item's layer, or 0. */
     public long upTo(ItemName name) {
         return byLayer.isEmpty() ? 0 : upTo(name.layer());

@@ -53,6 +53,18 @@ class HomeDropTest {
         assertThat(home.items()).isEqualTo(1);
     }
 
+    @Test
+    void anItemThatIsPutAgainAfterTheCutCountsAsDeletedOnce() {
+        finish(log(write(1, SECOND), 5));
+        step(DropStep.newBuilder().setTracked(true));
+        log(write(1, 11 * SECOND).setIfPresent(true), 6);
+        finish(log(write(1, 12 * SECOND), 6));
+        finish(log(write(1, 13 * SECOND), 7));
+
+        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isOne();
+        assertThat(home.items()).isOne();
+    }
+
     @ParameterizedTest
     @CsvSource({"true,false,false", "false,true,false", "false,false,true"})
     void aWriteFromBeforeTheDropIsStaleFromTheCutOn(boolean first, boolean tracked, boolean backdated) {
