@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>meander-testkit</artifactId>
-  <description>Expected failures, for other modules' tests</description>
+  <description>Expected failures and fresh JVMs, for other modules' tests</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -90,7 +91,7 @@ final class Store {
 
     /** On any thread. */
     void giveUp(BiPredicate<Key, byte[]> rows, long ageNanos) {
-        givenUp = new Thinning.GivenUp(rows, System.nanoTime() - ageNanos);
+        givenUp = new Thinning.GivenUp(rows, OptionalLong.of(System.nanoTime() - ageNanos));
     }
 
     /** To be called over and over by work that holds up the store's thread for lack of space. It commits nothing. */

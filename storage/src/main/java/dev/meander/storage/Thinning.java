@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -25,11 +26,11 @@ final class Thinning {
     record Candidate(Run run, long bytes) {}
 
     /** The rows that count as dead though nothing overrides them: see {@link Disk#giveUp}. */
-    record GivenUp(BiPredicate<Key, byte[]> rows, long savedBeforeNanos) {
-        static final GivenUp NONE = new GivenUp((_, _) -> false, System.nanoTime());
+    record GivenUp(BiPredicate<Key, byte[]> rows, OptionalLong savedBeforeNanos) {
+        static final GivenUp NONE = new GivenUp((_, _) -> false, OptionalLong.empty());
 
         boolean reaches(Run run) {
-            return run.openedNanos - savedBeforeNanos < 0;
+            return savedBeforeNanos.isPresent() && run.openedNanos - savedBeforeNanos.getAsLong() < 0;
         }
 
         boolean covers(Run run, PackedRow row) {

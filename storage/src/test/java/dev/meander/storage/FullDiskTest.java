@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.testkit.FreshJvm;
 import dev.meander.testkit.KnownIssue;
 import java.io.File;
 import java.io.IOException;
@@ -203,6 +204,66 @@ class FullDiskTest {
         }
         try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
             assertThat(driver.read(Span.ALL)).isEqualTo(left);
+        }
+    }
+
+    /** Only in a new process are the runs opened before the store's classes are loaded. */
+    @Test
+    void rowsThatAreGivenUpAfterARestartMakeRoom() throws Exception {
+        Changes rows = new Changes();
+        for (int row = 0; row < 2000; row++) {
+            rows.putRow(new Key(row, 0), new byte[1], new byte[10_000]);
+        }
+        rows.estimateLive(2000, 20_000_000);
+        Path node = volume.resolve("node");
+        try (Driver driver = new Driver(node, Driver.SMALL)) {
+            driver.checkpoint(rows);
+        }
+        leaveFree(3 << 20);
+
+        Process restarted = FreshJvm.start(List.of("-Xmx256m"), Restarted.class, node.toString());
+
+        assertThat(restarted.waitFor()).as("exit code").isZero();
+    }
+
+    static final class Restarted {
+        private Restarted() {}
+
+        public static void main(String[] args) throws IOException {
+            try (Driver driver = new Driver(Path.of(args[0]), Driver.SMALL)) {
+                await(driver, () -> !driver.disk.hasRoom());
+                assertThat(driver.runUntil(driver.disk::hasRoom, Duration.ofSeconds(3)))
+                        .as("the first census finds no dead row")
+                        .isFalse();
+                driver.disk.giveUp((_, _) -> true, 0);
+                await(driver, driver.disk::hasRoom);
+            }
+        }
+    }
+
+    /** A server that catches up logs entries before it applies them, so the checkpoint that retires them holds them too. */
+    @Test
+    void theLogLeavesRoomForTheCheckpointThatRetiresIt() throws IOException {
+        Changes rows = new Changes();
+        for (int row = 0; row < 2000; row++) {
+            rows.putRow(new Key(row, 0), new byte[1], new byte[10_000]);
+        }
+        rows.estimateLive(2000, 20_000_000);
+        try (Driver driver = new Driver(volume.resolve("node"), Driver.SMALL)) {
+            driver.checkpoint(rows);
+            await(driver, () -> volume.resolve("node/ballast").toFile().length() >= 1 << 20);
+            leaveFree(3 << 20);
+            driver.disk.giveUp((_, _) -> true, 0);
+            await(driver, () -> volume.toFile().getUsableSpace() > 20 << 20);
+            Changes unapplied = new Changes();
+            for (int entry = 1; entry <= 14; entry++) {
+                driver.append(new byte[1 << 20]);
+                unapplied.putRecord(entry, new byte[1 << 20]);
+            }
+            driver.disk.checkpoint(unapplied, done::incrementAndGet);
+
+            boolean room = driver.runUntil(() -> done.get() == 1, Duration.ofSeconds(3));
+            KnownIssue.shows("room", () -> assertThat(room).as("room").isTrue());
         }
     }
 
