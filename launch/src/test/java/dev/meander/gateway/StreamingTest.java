@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.client.ClientOptions;
+import dev.meander.net.Security;
+import dev.meander.testkit.FreshJvm;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -110,6 +113,60 @@ class StreamingTest {
             gateway.close();
 
             assertThatThrownBy(plain.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+        }
+    }
+
+    @Test
+    void aKilledGatewayResetsAnAnswerWithoutChunks() throws Exception {
+        Process gateway = FreshJvm.start(
+                List.of(
+                        "-Xmx256m",
+                        "-XX:-UsePerfData",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--sun-misc-unsafe-memory-access=allow"),
+                Apart.class,
+                rig.cluster.addresses().getFirst());
+        try (Socket plain =
+                Http.open(Integer.parseInt(gateway.inputReader(UTF_8).readLine()), REQUEST.replace("1.1", "1.0"))) {
+            assertThat(plain.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+
+            gateway.destroyForcibly().waitFor();
+
+            assertThatThrownBy(plain.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+        } finally {
+            gateway.destroyForcibly();
+        }
+    }
+
+    /** Prints its port, and serves until its input ends. */
+    static final class Apart {
+        private Apart() {}
+
+        public static void main(String[] args) throws IOException {
+            ClientOptions options = ClientOptions.of(args[0]).withTimeout(Duration.ofSeconds(50));
+            try (Gateway gateway =
+                    Gateway.start(new GatewayConfig(options, "127.0.0.1:0", null, 1, Security.none(), 64 << 20))) {
+                System.out.println(gateway.httpAddress().getPort());
+                var _ = System.in.readAllBytes();
+            }
+        }
+    }
+
+    @Test
+    void anAnswerWithoutChunksEndsCleanlyForACallerThatReadsItsEndAfterTheClose() throws IOException {
+        String request = REQUEST.replace("1.1", "1.0");
+        int length = Http.raw(rig.http.port(), request).length();
+        int tail = 16 << 10;
+        try (Gateway gateway = rig.gateway(Duration.ofSeconds(10), 64 << 20);
+                Socket plain = Http.open(gateway.httpAddress().getPort(), request)) {
+            Http http = new Http(gateway);
+            plain.getInputStream().skipNBytes(length - tail);
+            Rig.await("only the caller for metrics is left", () -> http.metric("meander_gateway_connections") == 1);
+
+            assertThat(plain.getInputStream().readAllBytes())
+                    .hasSize(tail)
+                    .asString(UTF_8)
+                    .endsWith("\"count\":" + ITEMS + "}");
         }
     }
 

@@ -293,9 +293,16 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     public final void reset() {
         closing = true;
         if (channel.isActive()) {
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            setResetOnClose(true);
             // From the first handler on, since TLS would wait to say goodbye.
             var _ = channel.pipeline().firstContext().close();
+        }
+    }
+
+    /** While this is set, any close is a reset, also the kernel's when the process has died. */
+    public final void setResetOnClose(boolean reset) {
+        if (channel.isActive()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
         }
     }
 

@@ -214,10 +214,14 @@ final class Exchange {
 
     /** Sends one part of a response whose length is not known. From the first on, a failure cuts the connection. */
     void stream(String type, ByteBuf part, boolean last) {
+        boolean chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
         if (!streaming) {
             streaming = true;
-            boolean chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
-            keepAlive &= chunked;
+            if (!chunked) {
+                // A plain close marks the end, so none may happen until the kernel has the last byte.
+                keepAlive = false;
+                connection.setResetOnClose(true);
+            }
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
             describe(head, type);
             HttpUtil.setTransferEncodingChunked(head, chunked);
@@ -234,7 +238,11 @@ final class Exchange {
             part.release();
         }
         if (last) {
-            connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
+            connection.send(LastHttpContent.EMPTY_LAST_CONTENT).addListener(sent -> {
+                if (!chunked && sent.isSuccess()) {
+                    connection.setResetOnClose(false);
+                }
+            });
             complete(null);
         }
     }
