@@ -22,6 +22,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
+- [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
@@ -39,6 +40,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
+- [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)
 - [`recover` let a finished drop take items that it had spared](a-revived-drop-takes-what-it-spared.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
@@ -119,6 +121,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
 - [A search over large values filled the client's heap before `maxAnswerBytes` stopped it](large-values-overfill-a-clients-heap.md)
+- [Under ZGC, large replies filled a small heap before `maxAnswerBytes` stopped them](large-values-overfill-a-small-zgc-heap.md)
 - [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
 - [A write in doubt overwrote a later, saved write of the same client](late-write-undoes-a-later-one.md)
 - [One flipped bit made every `recover` run a server out of memory](loans-exhaust-the-heap.md)

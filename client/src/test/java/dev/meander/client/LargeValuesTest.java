@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.meander.client.internal.call.Checks;
+import dev.meander.testkit.FreshJvm;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default collector gives an array of just over half a mebibyte a whole one. */
@@ -28,5 +31,36 @@ class LargeValuesTest {
                                 .search(all))
                         .size())
                 .isEqualTo(20);
+    }
+
+    /** In the first two heaps each value takes 2 MiB. In the others the values share pages. */
+    @ParameterizedTest
+    @CsvSource({"200, 530000, 40", "100, 300000, 20", "256, 530000, 100", "128, 300000, 150"})
+    void theyCountWithWhatTheyTakeOfASmallHeapUnderZgc(int heapMib, String valueBytes, String fitting)
+            throws Exception {
+        Process application =
+                FreshJvm.start(List.of("-XX:+UseZGC", "-Xmx" + heapMib + "m"), Application.class, valueBytes, fitting);
+
+        assertThat(application.waitFor()).as("exit code").isZero();
+    }
+
+    static final class Application {
+        private Application() {}
+
+        public static void main(String[] args) {
+            FakeCluster cluster = new FakeCluster(3, 1);
+            ByteString value = ByteString.copyFrom(new byte[Integer.parseInt(args[0])]);
+            int fitting = Integer.parseInt(args[1]);
+            for (int i = 0; i < 1000; i++) {
+                cluster.store.put(Checks.name(i < fitting ? "few" : "many", "p" + i), 10 + i / 1e6, 10, value);
+            }
+            AsyncClient client = cluster.client(options -> options.withPageBytes(1));
+            Search circle = Search.circle(10, 10, 1000);
+
+            assertThat(cluster.loop.await(client.search(circle.layers("few"))).size())
+                    .isEqualTo(fitting);
+            assertThat(cluster.failure(client.search(circle.layers("many"))))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.call;
 
+import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,5 +38,6 @@ public final class Usage {
 
     public Usage(long heapBytes) {
         leastNameBytes = heapBytes / 4;
+        ArraySpace.load();
     }
 }

@@ -2,7 +2,6 @@ package dev.meander.client.internal.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.math.LongMath;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -26,10 +25,6 @@ public final class Chunk {
     static final int BYTES = 104;
 
     private static final int BULKY_VALUE_BYTES = 256;
-    private static final int LEAST_HUMONGOUS_BYTES = 512 << 10;
-
-    /** Enough for what shares an array with the packs. */
-    private static final int FRAME_BYTES = 4 << 10;
 
     public final String layer;
     public final byte[] bytes;
@@ -135,13 +130,7 @@ public final class Chunk {
         for (Chunk chunk : chunks) {
             bytes += BYTES + chunk.end() - (chunk.packingAt - Packs.SIZES_BYTES);
         }
-        return onHeap(bytes);
-    }
-
-    /** G1 gives an array of half a region or more whole regions, whose size is a power of two from 1 MiB. */
-    static long onHeap(long arrayBytes) {
-        long framed = arrayBytes + FRAME_BYTES;
-        return framed < LEAST_HUMONGOUS_BYTES ? arrayBytes : LongMath.ceilingPowerOfTwo(framed);
+        return ArraySpace.of(bytes);
     }
 
     private int end() {

@@ -89,7 +89,7 @@ public final class Row {
 
     /** About the memory of its chunk once it is detached. */
     public long detachedBytes() {
-        return Chunk.onHeap(Chunk.BYTES
+        return ArraySpace.of(Chunk.BYTES
                 + PACK_BYTES
                 + chunk.idBytes(row)
                 + chunk.valueBytes(row)
