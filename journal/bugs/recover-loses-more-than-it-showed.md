@@ -36,9 +36,13 @@ A run is held to the looks that it finds. If a later look has left no trace with
 A model testing the operator's tools then found the next gap. A run with no look rightly began, since all disks answered, and stopped when the server with the best copy died after the fence. Its rerun went on without that server, and
 lost 50 of 100 items: the fence had given the disk up, so it no longer counted as silent. A run that finds no look now saves its first plan as one before it fences.
 
+The same model found that a run which resumes after the founding was held to nothing, since no key is lost by then. But the comparison still searches set-aside folders for items that had moved, and only on servers that answer: with one down,
+35 to 39 of 150 such items were given up. It now needs the servers of the look's copies, also under `--plan`. A look at that stage has no copies to show, so it keeps the earlier ones that answer, and names the others.
+Those are matched by the server's name, since a survey that lists set-aside folders also reads them whole.
+
 **Cost.** A script that runs `recover --accept-loss` with a disk lost, and never looks, now stops with nothing changed. The steps of 0.3.0 have the look, so one that follows them goes on.
 A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.
 
 **Test.** `RecoveryLimitsScenarioTest`: `aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed`, `aRunOnAnotherMachineIsHeldToTheLookToo`, `aRunIsHeldToASetAsideFolderThatTheLookShowed`, `aLookOutlastsARestartOfEveryServer`,
-`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`, `aRerunIsHeldToTheCopiesOfARunThatFoundNoLook`, `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed` and `noLookIsNeededIfEveryCopyIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
+`aRunIsHeldToALookOfWhichNoTraceIsWithinReach`, `aRerunIsHeldToTheCopiesOfARunThatFoundNoLook`, `aRunThatResumesAfterTheFoundingIsHeldToTheLookToo`, `aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed` and `noLookIsNeededIfEveryCopyIsWithinReach`. `RecoveryFaultsScenarioTest.aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother`. On real processes, `RecoverCommandTest.aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine`,
 and the refusal in `aFounderThatIsGivenUpJoinsAgainThoughItWasToldOfNoOtherServer`. In the other simulated runs the operator starts with a look that showed every disk as silent, so that their timing stays as it was.

@@ -24,6 +24,8 @@ import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery must not lose, or bring back, without a word. In each case n3 has stopped before the last write. */
 class RecoveryLimitsScenarioTest {
@@ -178,6 +180,34 @@ class RecoveryLimitsScenarioTest {
         cluster.network.setCensor(message -> message);
 
         assertWaitsForTheBestCopy(stranger());
+    }
+
+    /** The comparison may need any set-aside folder, for an item that was moving. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatResumesAfterTheFoundingIsHeldToTheLookToo(boolean looksBetween) {
+        List.of(n1, n2).forEach(machine -> machine.stop(true));
+        List.of(n1, n2).forEach(machine -> machine.drive.setAside());
+        cluster.machines.forEach(Machine::start);
+        cluster.network.setCensor(message -> message.getRecovery().hasHold() ? Message.getDefaultInstance() : message);
+        Operator.Run first = operator.carryOut(operator.look());
+        cluster.await("the new ranges", 120, () -> first.hasSaid("Holding writes"));
+        first.interrupt();
+        cluster.network.setCensor(message -> message);
+        stage.world.runFor(10 * SECONDS);
+        if (looksBetween) {
+            operator.look();
+        }
+        n2.stop(true);
+        stage.world.runFor(10 * SECONDS);
+
+        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("no answer from n2");
+
+        Operator.Run look = operator.begin(false);
+        look.await();
+        assertThat(look.hasSaid("No answer from n2")).isTrue();
+        operator.begin(true).await();
+        assertThat(served()).containsExactly("b0");
     }
 
     private Operator stranger() {

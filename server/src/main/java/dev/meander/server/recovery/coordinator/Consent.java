@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +108,38 @@ final class Consent {
                 throw refusal("a copy has more bad blocks than the last look showed", silent);
             }
         }
+    }
+
+    /** Throws unless a run that finds its ranges founded may go on. It still searches the set-aside folders for items. */
+    void requireSources(Census census) {
+        Set<Long> away = shownSources(census, false);
+        if (!away.isEmpty()) {
+            throw refusal("a copy that the last look showed is no longer within reach", away);
+        }
+    }
+
+    /** Of a look at such ranges: the earlier looks' disks, but for those that it reports as away. */
+    Look termsOfRest(Census census, Consumer<String> report) {
+        Set<Long> away = shownSources(census, false);
+        if (!away.isEmpty()) {
+            report.accept("No answer from " + names(away)
+                    + ", which may have the only copy of some items. A recovery would now give those up");
+        }
+        return Look.newBuilder()
+                .setCluster(census.cluster())
+                .addAllSources(shownSources(census, true))
+                .build();
+    }
+
+    /** By whether a server of that name answers, on that disk or with it set aside. */
+    private Set<Long> shownSources(Census census, boolean answering) {
+        Set<String> names = census.everyone().values().stream()
+                .map(survey -> survey.getSelf().getName())
+                .collect(toSet());
+        return looks.stream()
+                .flatMap(look -> look.getSourcesList().stream())
+                .filter(disk -> names.contains(session.nameOf(disk)) == answering)
+                .collect(toCollection(TreeSet::new));
     }
 
     /**
