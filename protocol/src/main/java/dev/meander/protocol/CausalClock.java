@@ -7,7 +7,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * A Lamport clock in nanoseconds. It runs with this server's monotonic clock, and catches up with any later reading
  * that another server's message carries. So if one server waits for some time, all that follows from the end of that
  * wait, on any server, is that much later by this clock, whichever clocks have stood still. It is saved with all that a
- * server logs, and a restart resumes from there, or leaps if no peer can say how far it had got. It owes nothing to a wall clock or a client.
+ * server logs, and a restart resumes from there, adding the machine's uptime since, or leaps if no peer can say how far it had got.
+ * It owes nothing to a wall clock or a client.
  *
  * <p>Any thread may read it, but only the loop may {@link #observe}.
  */

@@ -120,6 +120,49 @@ class PausedTimeScenarioTest {
         return Math.max(0, 1 + saved - ids(stage).size());
     }
 
+    /** The others' processes are down for the whole pause, and so many of their machines reboot. */
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "3, 2", "5, 0", "5, 2"})
+    void norIfAllOthersRestartAsItWakes(int servers, int booted) {
+        int early = IntStream.range(0, 4)
+                .map(seed -> goneEarlyAfterAllOthersRestart(seed, servers, booted))
+                .sum();
+        assertThat(early).as("gone early").isZero();
+    }
+
+    private static int goneEarlyAfterAllOthersRestart(int seed, int servers, int booted) {
+        Stage stage = new Stage(seed, servers, Map.of());
+        List<Machine> all = stage.cluster.machines;
+        Machine sleeper = all.getFirst();
+        stage.populate(1);
+        stage.place(Key.CONTROL, all.subList(0, 3));
+        stage.place(bike(1).stored().homeKey(), all.subList(0, 3));
+        stage.lead(Key.CONTROL, all.get(seed % 2));
+        stage.lead(bike(1).stored().homeKey(), sleeper);
+        stage.world.runFor(5 * SECONDS);
+        List<Machine> others = all.subList(1, servers);
+        others.forEach(machine -> machine.stop(others.indexOf(machine) < booted));
+        stage.world.runFor(seed < 2 ? 0 : 6 * SECONDS);
+        Runnable wake = sleeper.computer.suspend();
+        stage.world.runFor(40 * SECONDS);
+        wake.run();
+        others.forEach(Machine::start);
+
+        stage.client.onFailure(_ -> {});
+        Details details = new Details(null, Map.of(), 25_000L, List.of());
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 1; i <= 120; i++) {
+            Edit put = new Edit(bike(i), stage.town.place(), 0, Condition.NONE, details);
+            stage.client.write(List.of(put), outcomes::addAll);
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.world.runFor(10 * SECONDS);
+
+        int saved = (int) outcomes.stream().filter(Outcome::saved).count();
+        assertThat(saved).isPositive();
+        return Math.max(0, 1 + saved - ids(stage).size());
+    }
+
     /** The leader of the control range is one of the two, and the third's reports are lost. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -60,7 +60,7 @@
  * only makes them wait longer. A holder whose clock stands still would trust its lease for too long. But the leader's
  * causal clock is past the lease's end when it stops waiting, and by rule 7 so are a quorum's before anything is
  * acknowledged without the holder. Any half of the voters meets that quorum, so rule 6 catches it, whichever clocks have
- * stopped. A restart takes a causal clock back to the last that was logged, which is why tokens must match too. Nothing
+ * stopped. A reboot takes a causal clock back to the last that was logged, which is why tokens must match too. Nothing
  * depends on a tick or a timeout: those decide only when an election is tried.
  */
 package dev.meander.server.lease;

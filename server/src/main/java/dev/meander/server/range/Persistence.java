@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Loop.Uptime;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.SavedTime;
 import dev.meander.server.base.Services;
@@ -109,10 +110,18 @@ public final class Persistence implements ReplicaHost.Store {
         this.cluster = saved.getCluster();
         services.wallClock().saved.restore(saved.getTime());
         services.clock().observe(saved.getClock());
-        services.calls().causalClock().observe(saved.getCausalNanos());
+        long resumed = causalClockToResume(saved, services.loop().uptime());
+        services.calls().causalClock().observe(resumed);
         rollback.onConfirmedWithoutContinuity(
-                () -> services.calls().causalClock().observe(saved.getCausalNanos() + MAX_UNSAVED_NANOS));
+                () -> services.calls().causalClock().observe(resumed + MAX_UNSAVED_NANOS));
         changes.setNumber(1);
+    }
+
+    /** It counts the time for which only the process was down, or it could not show a peer that was paused meanwhile. */
+    private static long causalClockToResume(NodeRecord saved, Uptime up) {
+        return up.boot() != 0 && up.boot() == saved.getMachineBoot()
+                ? Math.max(saved.getCausalNanos(), saved.getCausalAtBootNanos() + up.millis() * 1_000_000)
+                : saved.getCausalNanos();
     }
 
     public long cluster() {
@@ -431,6 +440,11 @@ public final class Persistence implements ReplicaHost.Store {
                     .setCausalNanos(causalClockToSave())
                     .setNode(services.node())
                     .setCluster(cluster);
+            if (node.getCausalNanos() != 0) {
+                // Read after the clock, so that a stall between the two cannot put the next start ahead.
+                Uptime up = services.loop().uptime();
+                node.setMachineBoot(up.boot()).setCausalAtBootNanos(node.getCausalNanos() - up.millis() * 1_000_000);
+            }
             if (time.memory().getTimeMs() != 0) {
                 node.setTime(time.memory());
             }
