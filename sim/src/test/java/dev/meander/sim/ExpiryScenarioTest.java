@@ -179,6 +179,44 @@ class ExpiryScenarioTest {
         assertGoes(stage, 0, began + 60 * SECONDS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 86400", "5, 4", "3, 86400", "7, 86400"})
+    void norDoesALeapOfMostMachinesThatRebootIfOneReturnsLate(int servers, int seconds) {
+        Stage stage = new Stage(1, servers, Map.of());
+        long began = stage.world.now();
+        write(stage, 0, null, 60);
+        rebootMostWithALeap(stage, seconds);
+
+        assertGoes(stage, 0, began + 60 * SECONDS);
+    }
+
+    /** The others cannot advance the time, so the 20 s in which it was not known may be lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void ifThoseLeapBackItIsLateByTheOutageAtMost(int servers) {
+        Stage stage = new Stage(1, servers, Map.of());
+        long began = stage.world.now();
+        write(stage, 0, null, 60);
+        rebootMostWithALeap(stage, -86400);
+
+        stage.world.runFor(began + 58 * SECONDS - stage.world.now());
+        assertThat(items(stage)).hasSize(1);
+        stage.world.runFor(32 * SECONDS);
+        assertThat(items(stage)).isEmpty();
+    }
+
+    /** The others restart as processes. Until the last is back, as many wall clocks have leapt as have not. */
+    private static void rebootMostWithALeap(Stage stage, int seconds) {
+        List<Machine> all = stage.cluster.machines;
+        List<Machine> booted = all.subList(all.size() / 2, all.size());
+        stage.world.runFor(3 * SECONDS);
+        all.forEach(machine -> machine.stop(booted.contains(machine)));
+        booted.forEach(machine -> machine.computer.jumpWallClock(seconds * SECONDS));
+        all.subList(0, all.size() - 1).forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+        all.getLast().start();
+    }
+
     /** The survivor restarts too, so that only its disk knows of the leap. */
     @ParameterizedTest
     @ValueSource(ints = {1, -1})

@@ -179,7 +179,7 @@ final class ClockSurvey {
         Bounds time = leaps.without(
                 wall,
                 byMost == null ? most(carried, servers, nowNanos) : noLaterThanTold(byMost),
-                byMost == null ? heard(savedTimes, servers, nowNanos) : List.of(),
+                heard(savedTimes, servers, nowNanos),
                 savedLeads.values(),
                 reachedByMost(servers));
         if (settled && time != null) {

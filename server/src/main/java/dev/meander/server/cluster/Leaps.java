@@ -1,5 +1,6 @@
 package dev.meander.server.cluster;
 
+import dev.meander.server.base.WallClock;
 import dev.meander.server.base.WallClock.Bounds;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
@@ -64,7 +65,7 @@ final class Leaps {
             return null;
         }
         Bounds expected = kept != null
-                ? kept
+                ? narrowed(kept, time, survivors, reachedMillis)
                 : afterBoot(time, settled ? time : byWallClocks(wall, logged, reachedMillis), survivors);
         if (!agree(time, expected)) {
             log(leap(logged, wall.earliest() - expected.earliest(), expected.earliest()), true);
@@ -75,6 +76,18 @@ final class Leaps {
             log(logged.toBuilder().setTimeMs(time.earliest()).build(), true);
         }
         return time;
+    }
+
+    /**
+     * A machine that boots while the wall clocks disagree keeps bounds that take them all in, and a leap within those would
+     * pass for the time. So the rules for a boot still hold within wide bounds.
+     */
+    private static Bounds narrowed(Bounds kept, Bounds time, List<Bounds> survivors, long reachedMillis) {
+        if (kept.width() <= WallClock.TOLERANCE_MILLIS || !agree(time, kept)) {
+            return kept;
+        }
+        Bounds guess = afterBoot(time, noEarlierThan(reachedMillis, time), survivors);
+        return agree(guess, kept) ? guess : kept;
     }
 
     /** The survivors are a minority, so they can bear the wall clocks out or hold the time back, but not advance it. */
@@ -94,8 +107,11 @@ final class Leaps {
         long last = Math.max(logged.getTimeMs(), reachedMillis);
         long goneOn = wall.latest() - logged.getLeadMs() - last;
         boolean holds = logged.getLeadMs() >= 0 || goneOn + LEAST_MILLIS < logged.getLeastSetbackMs();
-        Bounds time = less(wall, holds ? logged.getLeadMs() : 0);
-        return new Bounds(Math.max(last, time.earliest()), Math.max(last, time.latest()), wall.nanos());
+        return noEarlierThan(last, less(wall, holds ? logged.getLeadMs() : 0));
+    }
+
+    private static Bounds noEarlierThan(long millis, Bounds time) {
+        return new Bounds(Math.max(millis, time.earliest()), Math.max(millis, time.latest()), time.nanos());
     }
 
     private static ClockLead leap(ClockLead before, long leadMillis, long timeMillis) {
