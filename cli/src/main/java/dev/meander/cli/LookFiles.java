@@ -2,6 +2,7 @@ package dev.meander.cli;
 
 import dev.meander.files.Durable;
 import dev.meander.server.recovery.coordinator.Looks;
+import dev.meander.transfer.WholeFile;
 import dev.meander.wire.Look;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +35,7 @@ record LookFiles(Path folder, Consumer<String> warn) implements Looks.Store {
         try {
             if (!look.equals(Look.getDefaultInstance())) {
                 Durable.createDirectories(folder);
-                Durable.replace(file, look.toByteArray());
+                WholeFile.write(file, look::writeTo);
             } else if (Files.exists(file)) {
                 Files.delete(file);
             }

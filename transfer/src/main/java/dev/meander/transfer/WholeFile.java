@@ -17,11 +17,13 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Writes a file so that a failure or a power cut leaves either the previous one or all of the new one. */
 public final class WholeFile {
+    private static final SecureRandom RANDOM = new SecureRandom();
     private static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
@@ -36,8 +38,8 @@ public final class WholeFile {
     public static void write(Path file, Content content) throws IOException {
         boolean replaces = Files.exists(file);
         Path target = replaces ? file.toRealPath() : file.toAbsolutePath();
-        Path partial = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
-        Files.deleteIfExists(partial);
+        // A pid would not do: in containers that share a volume, every command has the same.
+        Path partial = Path.of(target + "." + Long.toUnsignedString(RANDOM.nextLong()) + ".partial");
         partial.toFile().deleteOnExit();
         try (FileChannel out = replaces
                 ? FileChannel.open(partial, Set.of(CREATE_NEW, WRITE), OWNER_ONLY)
