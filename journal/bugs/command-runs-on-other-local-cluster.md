@@ -19,7 +19,7 @@ only the addresses of the folder's running processes are used. `cluster.json` wa
 
 ## Cost
 
-None. A copy of a cluster folder has the same id and ports, and is not told from the original.
+None. A copy of a cluster folder has the same id and ports, which took [another fix](copied-local-cluster-acts-on-original.md).
 
 ## Test
 

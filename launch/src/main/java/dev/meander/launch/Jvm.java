@@ -12,15 +12,20 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts JVMs on this one's class path, and finds them again from another command. */
 final class Jvm {
     private static final String MARK = "-Dmeander.process=";
+    private static final String ERROR_FILE = "-XX:ErrorFile=";
+    private static final String CRASH = ".crash";
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
     private Jvm() {}
@@ -47,7 +52,7 @@ final class Jvm {
                 command.addAll(flags("linux.flags"));
             }
             command.addAll(extraFlags);
-            command.add("-XX:ErrorFile=" + log + ".crash");
+            command.add(ERROR_FILE + log + CRASH);
             command.addAll(Splitter.on(CharMatcher.whitespace())
                     .omitEmptyStrings()
                     .splitToList(System.getenv().getOrDefault("MEANDER_SERVER_OPTS", "")));
@@ -68,7 +73,30 @@ final class Jvm {
     static Optional<ProcessHandle> find(@Nullable Long pid, String mark) {
         return Optional.ofNullable(pid)
                 .flatMap(ProcessHandle::of)
-                .filter(process -> process.info().commandLine().orElse("").contains(MARK + mark + " "));
+                .filter(process -> commandLine(process).contains(MARK + mark + " "));
+    }
+
+    /** The running processes whose marks end so. */
+    static Stream<ProcessHandle> findAll(String endOfMark) {
+        Pattern mark = Pattern.compile(Pattern.quote(MARK) + "\\S*" + Pattern.quote(endOfMark + " "));
+        return ProcessHandle.allProcesses()
+                .filter(process -> mark.matcher(commandLine(process)).find());
+    }
+
+    /** The log that it was started with, which every release has named in one flag. Empty if that cannot be read. */
+    static Optional<Path> log(ProcessHandle process) {
+        String line = commandLine(process);
+        int end = line.indexOf(CRASH + " ");
+        int flag = line.lastIndexOf(ERROR_FILE, end);
+        try {
+            return flag < 0 ? Optional.empty() : Optional.of(Path.of(line.substring(flag + ERROR_FILE.length(), end)));
+        } catch (InvalidPathException notInThisLocale) {
+            return Optional.empty();
+        }
+    }
+
+    private static String commandLine(ProcessHandle process) {
+        return process.info().commandLine().orElse("");
     }
 
     /** Half the machine goes to heaps; the page cache and clients need the rest. */

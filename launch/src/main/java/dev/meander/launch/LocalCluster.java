@@ -173,7 +173,7 @@ public final class LocalCluster {
 
     /** Empty unless it is running. Never a stranger that has been given its old pid. */
     public Optional<ProcessHandle> process(String name) {
-        return Processes.find(read(), name);
+        return processes.find(read(), name);
     }
 
     /** Throws unless it is running. */
@@ -236,10 +236,19 @@ public final class LocalCluster {
      * For a client of this cluster and no other, though another may have its ports while it is stopped. If its folders
      * do not name it, because it is new or of an old release, only the servers that run can be trusted.
      *
-     * @throws MeanderException if none does
+     * @throws MeanderException if none does, or if a copy of the folder runs in its place
      */
     public ClientOptions clientOptions() {
         ClusterFile file = read();
+        List<String> running = file.nodes.stream()
+                .filter(node -> processes.find(file, node.name).isPresent())
+                .map(node -> node.advertise)
+                .toList();
+        if (running.isEmpty()) {
+            processes.clashWithCopy(file).ifPresent(why -> {
+                throw new MeanderException(ErrorCode.UNAVAILABLE, why);
+            });
+        }
         Multiset<Long> named = LinkedHashMultiset.create();
         file.names().forEach(name -> named.add(JoinedFile.cluster(dir.resolve(name))));
         named.setCount(0L, 0);
@@ -247,10 +256,6 @@ public final class LocalCluster {
             return ClientOptions.of(file.addresses())
                     .withCluster(Collections.max(named.elementSet(), Comparator.comparingInt(named::count)));
         }
-        List<String> running = file.nodes.stream()
-                .filter(node -> Processes.find(file, node.name).isPresent())
-                .map(node -> node.advertise)
-                .toList();
         if (running.isEmpty()) {
             throw new MeanderException(ErrorCode.UNAVAILABLE, "cannot reach the cluster: none of its servers runs");
         }

@@ -3,9 +3,12 @@ package dev.meander.launch;
 import static dev.meander.launch.LocalCluster.GATEWAY;
 
 import dev.meander.launch.ClusterFile.Entry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -45,13 +48,40 @@ final class Processes {
         return name + "@" + file.id;
     }
 
-    static Optional<ProcessHandle> find(ClusterFile file, String name) {
-        return Jvm.find(name.equals(GATEWAY) ? file.gatewayPid : file.node(name).pid, mark(file, name));
+    /** A copy of a folder has its pids and marks too, so a process must also not run on another copy. */
+    Optional<ProcessHandle> find(ClusterFile file, String name) {
+        return Jvm.find(name.equals(GATEWAY) ? file.gatewayPid : file.node(name).pid, mark(file, name))
+                .filter(process -> otherCopy(file, process).isEmpty());
+    }
+
+    /** Why this folder cannot be used now, if another copy of it runs at its addresses. Servers cannot tell the two apart. */
+    Optional<String> clashWithCopy(ClusterFile file) {
+        return Jvm.findAll(mark(file, ""))
+                .flatMap(process -> otherCopy(file, process).stream())
+                .filter(copy -> !Collections.disjoint(ClusterFile.read(copy).addresses(), file.addresses()))
+                .findAny()
+                .map(copy -> "another copy of this cluster runs in " + copy + ", at the same addresses. To stop that"
+                        + " one: meander cluster stop --dir " + copy);
+    }
+
+    /** The folder that the process was started on, if that is not this one and still holds this cluster. */
+    private Optional<Path> otherCopy(ClusterFile file, ProcessHandle process) {
+        return Jvm.log(process).map(Path::getParent).map(Path::getParent).filter(folder -> {
+            try {
+                return !Files.isSameFile(folder, dir)
+                        && ClusterFile.read(folder).id.equals(file.id);
+            } catch (IOException | LaunchException moved) {
+                return false;
+            }
+        });
     }
 
     List<Starting> launch(Function<ClusterFile, List<String>> choose) {
         List<Starting> started = new ArrayList<>();
         ClusterFile.update(dir, file -> {
+            clashWithCopy(file).ifPresent(why -> {
+                throw new LaunchException(why);
+            });
             List<String> stopped = choose.apply(file).stream()
                     .filter(name -> find(file, name).isEmpty())
                     .toList();
