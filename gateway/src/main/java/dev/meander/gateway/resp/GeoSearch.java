@@ -1,8 +1,10 @@
 package dev.meander.gateway.resp;
 
 import static dev.meander.gateway.common.Errors.invalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.meander.client.Answer;
 import dev.meander.client.Cursor;
@@ -16,6 +18,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a {@link GeoQuery}: searches a circle that holds its shape, and keeps what Redis's geometry puts inside.
@@ -45,6 +49,8 @@ final class GeoSearch {
     private final RespConnection connection;
     private final GeoQuery query;
     private final Point centre;
+    /** The member at the centre, as it was read. It stands in for what the search finds of it, since it may have moved. */
+    private final @Nullable Match own;
 
     private final List<Match> matches = new ArrayList<>();
     private long heldBytes;
@@ -53,6 +59,7 @@ final class GeoSearch {
         this.connection = connection;
         this.query = query;
         this.centre = centre;
+        this.own = query.member == null ? null : new Match(query.member.getBytes(UTF_8), centre, 0);
     }
 
     static CompletableFuture<Reply> run(RespConnection connection, Arguments arguments) {
@@ -60,22 +67,31 @@ final class GeoSearch {
         if (query.centre != null) {
             return new GeoSearch(connection, query, query.centre).run();
         }
-        return ReadCommands.locate(connection, query.layer, requireNonNull(query.member))
-                .thenCompose(centre -> centre.isPresent()
-                        ? new GeoSearch(connection, query, centre.get()).run()
-                        : withoutCentre(connection, query.layer));
+        return aroundMember(connection, query, () -> withoutCentre(connection, query));
     }
 
-    /** To Redis a missing member is an error, unless the whole key is missing. */
-    private static CompletableFuture<Reply> withoutCentre(RespConnection connection, String layer) {
+    private static CompletableFuture<Reply> aroundMember(
+            RespConnection connection, GeoQuery query, Supplier<CompletableFuture<Reply>> ifMissing) {
+        return ReadCommands.locate(connection, query.layer, requireNonNull(query.member))
+                .thenCompose(centre ->
+                        centre.isPresent() ? new GeoSearch(connection, query, centre.get()).run() : ifMissing.get());
+    }
+
+    /** To Redis a missing member is an error, unless the whole key is missing. Both may have been added since the member was read. */
+    private static CompletableFuture<Reply> withoutCentre(RespConnection connection, GeoQuery query) {
         return connection
                 .client()
-                .search(ReadCommands.everywhere(layer).nearest(1))
-                .thenApply(answer -> {
-                    if (answer.size() > 0) {
-                        throw invalid("could not decode requested zset member");
+                .search(ReadCommands.everywhere(query.layer).nearest(1))
+                .thenCompose(answer -> {
+                    Cursor row = answer.cursor();
+                    if (!row.next()) {
+                        return completedFuture(Reply.array(List.of()));
                     }
-                    return Reply.array(List.of());
+                    if (row.id().equals(query.member)) {
+                        return new GeoSearch(connection, query, Point.snapped(row.lat(), row.lon())).run();
+                    }
+                    return aroundMember(
+                            connection, query, () -> failedFuture(invalid("could not decode requested zset member")));
                 });
     }
 
@@ -93,10 +109,10 @@ final class GeoSearch {
 
     /** Asks for more neighbours until those that it has not seen cannot be among the best. */
     private CompletableFuture<Void> gatherNearest(int limit) {
-        matches.clear();
         if (limit > MAX_NEIGHBOURS) {
             return gatherAll();
         }
+        startOver();
         return connection
                 .client()
                 .search(bare(query.circleAround(centre)).nearest(limit))
@@ -115,6 +131,7 @@ final class GeoSearch {
     }
 
     private CompletableFuture<Void> gatherAll() {
+        startOver();
         Pages<Answer> pages = connection.client().stream(bare(query.areaAround(centre)));
         return gatherRest(pages).whenComplete((done, thrown) -> pages.close());
     }
@@ -135,6 +152,13 @@ final class GeoSearch {
         });
     }
 
+    private void startOver() {
+        matches.clear();
+        if (own != null) {
+            matches.add(own);
+        }
+    }
+
     /** Returns the distance of the last row, as the cluster measures it. */
     private double gather(Answer answer) {
         double last = 0;
@@ -144,7 +168,9 @@ final class GeoSearch {
             double meters = centre.metersTo(point);
             if (query.contains(centre, point, meters)) {
                 byte[] id = Arrays.copyOfRange(row.bytes(), row.idOffset(), row.idOffset() + row.idLength());
-                matches.add(new Match(id, point, meters));
+                if (own == null || !Arrays.equals(id, own.id)) {
+                    matches.add(new Match(id, point, meters));
+                }
             }
             idBytes += row.idLength();
             last = query.count > 0 ? row.distanceMeters() : 0;
