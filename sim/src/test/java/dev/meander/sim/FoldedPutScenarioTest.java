@@ -1,0 +1,48 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.Stage.key;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Outcome;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Puts of one item that queue in a client are folded into the last, wherever each is going. */
+class FoldedPutScenarioTest {
+    @Test
+    void aPutToSoundGroundDoesNotShareTheRefusalOfTheOneAfterIt() {
+        Stage stage = new Stage(3, 6, Map.of("merge.after-ms", "600000"));
+        Point down = new Point(48.85, 2.35);
+        Point sound = new Point(-30, -60);
+        stage.split(key(bike(0), down).isBefore(key(bike(0), sound)) ? key(bike(0), sound) : key(bike(0), down));
+        stage.rest();
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(key(bike(0), down), machines.subList(0, 3));
+        stage.place(key(bike(0), sound), machines.subList(3, 6));
+        stage.place(bike(0).stored().homeKey(), machines.subList(3, 6));
+        stage.put(bike(0), sound);
+        machines.subList(0, 2).forEach(machine -> machine.stop(false));
+        stage.world.runFor(6 * SECONDS);
+
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.write(
+                List.of(Edit.put(bike(0), sound), Edit.put(bike(0), sound), Edit.put(bike(0), down)), outcomes::addAll);
+        stage.cluster.await("the writes", 11, () -> outcomes.size() == 3);
+
+        assertThat(outcomes.getFirst().error()).isNull();
+        assertThat(outcomes.getLast().error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        Outcome second = outcomes.get(1);
+        KnownIssue.shows(
+                "UNAVAILABLE",
+                () -> assertThat(second.saved() ? null : second.error().code()).isNull());
+    }
+}
