@@ -12,10 +12,12 @@ import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,20 @@ class RedisOrderScenarioTest {
         for (String command : List.of("GEOADD bikes 1 1 a 2 2 b", "ZREM bikes a b", "DEL bikes")) {
             assertThat(send(caller, command).getFirst()).startsWith("-ERR unavailable");
         }
+    }
+
+    /** The first connection stands for one to a paused gateway, which reads the DEL and the close only as it wakes. */
+    @Test
+    void aDelThatItsCallerGaveUpSparesWhatIsAddedAfterItsRepeat() {
+        stage.cluster.network.setCensor(message -> message);
+        assertThat(send(connect(), "DEL bikes", ADD)).containsExactly(":1", ":1");
+
+        caller.writeInbound(Unpooled.copiedBuffer("DEL bikes\r\n", UTF_8));
+        caller.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        stage.world.runFor(20 * SECONDS);
+
+        List<String> count = send(connect(), "ZCARD bikes");
+        KnownIssue.shows(":0", () -> assertThat(count).containsExactly(":1"));
     }
 
     private EmbeddedChannel connect() {
