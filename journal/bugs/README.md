@@ -107,9 +107,11 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A dash in a heading hid its sign](import-dash-hides-sign.md)
 - [An import dropped cells and lists, and took west for east](import-drops-cells.md)
 - [An import dropped the only item of an only group](import-drops-group-of-one.md)
+- [An import ignored a column that said west](import-ignores-side-columns.md)
 - [An import misreported groups of items](import-misreports-groups.md)
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
+- [An import took a list of columns for an item, and hid what it left out](import-takes-column-list-for-item.md)
 - [Most spellings of a westward heading were imported as east](import-takes-west-for-east.md)
 - [An interrupted `recover` never named the items that it gave up](interrupted-recover-hides-losses.md)
 - [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)

@@ -27,6 +27,8 @@ final class Columns {
     /** The columns that hold no field. */
     final int[] rest;
 
+    final Sides sides;
+
     private final Map<Field, Integer> positions = new EnumMap<>(Field.class);
     private final Map<String, Integer> indexes = new HashMap<>();
 
@@ -41,6 +43,7 @@ final class Columns {
     /** Looks only for these fields. */
     Columns(List<String> names, Map<Field, String> chosen, List<Field> fields) {
         this.names = List.copyOf(names);
+        sides = new Sides(this.names);
         boolean oneCell = fields.contains(Field.POSITION) && hasOneCellPosition(names, chosen);
         for (Field field : fields) {
             if (oneCell ? field != Field.LAT && field != Field.LON : field != Field.POSITION) {
@@ -126,10 +129,14 @@ final class Columns {
 
     /** How many of id, latitude and longitude these names would give: the measure of a header. */
     static int score(List<String> names, Map<Field, String> chosen) {
-        return (hasOneCellPosition(names, chosen)
-                        ? 2 * count(names, chosen, Field.POSITION)
-                        : count(names, chosen, Field.LAT, Field.LON))
-                + count(names, chosen, Field.ID);
+        return coordinates(names, chosen) + count(names, chosen, Field.ID);
+    }
+
+    /** How many of latitude and longitude these names would give. */
+    static int coordinates(List<String> names, Map<Field, String> chosen) {
+        return hasOneCellPosition(names, chosen)
+                ? 2 * count(names, chosen, Field.POSITION)
+                : count(names, chosen, Field.LAT, Field.LON);
     }
 
     private static boolean hasOneCellPosition(List<String> names, Map<Field, String> chosen) {

@@ -17,8 +17,13 @@ import java.util.stream.Collectors;
 final class Heading {
     private static final Pattern BRACKETS = Pattern.compile("[(\\[].*+", Pattern.DOTALL);
 
-    /** As in "degW" and "degrees_east". */
-    private static final Pattern JOINT = Pattern.compile("_|(?<=[a-z])(?=[A-Z])|(?i:(?<=deg|degrees)(?=[new]\\b))");
+    /** As in "degW", "degrees_east", and "øW", where another encoding has made a letter of the degree sign. */
+    private static final Pattern JOINT = Pattern.compile(
+            "_|(?<=[a-z])(?=[A-Z])|(?i:(?<=deg|degrees)(?=[new]\\b))" + "|(?<=[\\p{Ll}\\p{Lm}\\p{Lo}])(?=[SW]\\b)");
+
+    /** The one unit that is known outside brackets too, as in "lat_rad". */
+    private static final Pattern RADIANS =
+            Pattern.compile("(?:lat|latitude|lon|long|lng|longitude)(?:in)?rad(?:ian)?s?$");
 
     /** Whole phrases that have a side, a sign or a unit in them, and say nothing of this column's. */
     private static final Pattern ASIDE = Pattern.compile(String.join(
@@ -34,8 +39,8 @@ final class Heading {
             "\\b(?:north|south|east|west)(?:ern)? (?:africa|america|asia|australia|europe|ireland|korea)\\b"));
 
     private static final Pattern OTHER_UNIT = Pattern.compile("rads?|radian.*|grads?|gradians?|gons?|semicircles?"
-            + "|(?:micro|milli)(?:deg|rad|arc).*|mrad|mas|(?:arc)?(?:min(?:ute)?|sec(?:ond)?)s?|dms|ddm|d*mm+s*"
-            + "|k?m|(?:kilo)?met(?:er|re)s?|ft|feet|miles?|utm");
+            + "|(?:micro|milli)(?:deg|rad|arc).*|mrad|mas|(?:arc)?(?:min(?:ute)?|sec(?:ond)?)s?|dms|dd?m|d*mm+s*"
+            + "|deg(?:ree)?s?min.*|k?m|(?:kilo)?met(?:er|re)s?|ft|feet|miles?|utm");
 
     /** A dash that is surely a minus, by what stands before or after it. */
     private static final Pattern SURE_MINUS =
@@ -80,6 +85,10 @@ final class Heading {
     private static final Pattern OF_LATITUDE = Pattern.compile("lat|latitude|n|s|north.*|south.*");
     private static final Pattern OF_LONGITUDE = Pattern.compile("lon|long|lng|longitude|e|w|east.*|west.*");
 
+    private static final String CONVERT =
+            "speaks of another unit, such as metres, minutes or radians; convert it to decimal"
+                    + " degrees, and take that out of its name";
+
     private Heading() {}
 
     private static Map.Entry<Pattern, String> symbol(String words, String symbol) {
@@ -88,17 +97,27 @@ final class Heading {
 
     /** Why a column of this name cannot be taken for this field as it is, to follow the name in a message. */
     static Optional<String> doubt(Field field, String name) {
+        if (field != Field.LAT && field != Field.LON && field != Field.POSITION) {
+            return Optional.empty();
+        }
+        if (RADIANS.matcher(Columns.plain(name)).find()) {
+            return Optional.of(CONVERT);
+        }
+        // A byte that cannot be decoded may be a degree sign, or a minus.
+        return doubtOfRemark(field, name)
+                .map(why -> name.indexOf(Rows.UNDECODABLE) < 0 ? why : "cannot be decoded; " + Rows.NAME_THE_ENCODING);
+    }
+
+    private static Optional<String> doubtOfRemark(Field field, String name) {
         Matcher brackets = BRACKETS.matcher(name);
-        boolean coordinates = field == Field.LAT || field == Field.LON || field == Field.POSITION;
         // "Latitude(s)" is a plural.
-        if (!coordinates || !brackets.find() || (brackets.group().equals("(s)") && name.endsWith("e(s)"))) {
+        if (!brackets.find() || (brackets.group().equals("(s)") && name.endsWith("e(s)"))) {
             return Optional.empty();
         }
         String remark = tidy(brackets.group());
         List<String> words = words(remark);
         if (has(OTHER_UNIT, words)) {
-            return Optional.of("speaks of another unit, such as metres, minutes or radians; convert it to decimal"
-                    + " degrees, and take that out of its name");
+            return Optional.of(CONVERT);
         }
         if (!hasUsualSigns(remark)) {
             return Optional.of("may count towards the west or south; see that those degrees are negative, and take"
@@ -109,14 +128,30 @@ final class Heading {
             return Optional.of("would be the " + field.label() + ", but speaks of the other coordinate; call the"
                     + " columns lat and lon");
         }
+        if (field == Field.POSITION && givesAnotherOrder(name, remark)) {
+            return Optional.of("may have its coordinates in the other order; call it lat_lon or lon_lat for two bare"
+                    + " numbers, or geometry for POINT (lon lat), without a remark");
+        }
         return Optional.empty();
+    }
+
+    /** A remark on signs, such as "negative for west and south", gives no order. */
+    private static boolean givesAnotherOrder(String name, String remark) {
+        List<Boolean> latitudes = words(remark).stream()
+                .filter(OF_LATITUDE.asMatchPredicate().or(OF_LONGITUDE.asMatchPredicate()))
+                .map(OF_LATITUDE.asMatchPredicate()::test)
+                .distinct()
+                .toList();
+        return latitudes.size() == 2
+                && symbols(remark).matches("[^-+]*+")
+                && latitudes.getFirst() != Position.hasLatitudeFirst(name);
     }
 
     /** In lower case, without asides, and with {@code −} for each dash that is surely a minus. */
     private static String tidy(String remark) {
         String plain = JOINT.matcher(remark)
                 .replaceAll(" ")
-                .replaceAll("\\bo\\b|[º˚]", "°")
+                .replaceAll("\\bo\\b|Â?[°º]|[˚⁰ᵒ]", "°")
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("[−\\p{Pd}]", "-")
                 .replaceAll("[\\s\\h]++", " ")

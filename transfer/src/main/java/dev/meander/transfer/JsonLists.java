@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which lists of a JSON file had items, and what was passed over. It reports what of that turns out to be rows. */
@@ -23,10 +24,12 @@ final class JsonLists {
     private final Map<String, Long> passedOver = new HashMap<>();
     /** The keys that {@link #passedOver} had no room for. It errs only towards a report. */
     private @Nullable BloomFilter<CharSequence> morePassedOver;
-    /** By path, the first line of an item that is in no list. */
-    private final Map<String, Long> loose = new LinkedHashMap<>();
+    /** By path, as a message names it, the lines of the items that are in no list. */
+    private final Map<String, LongStream.Builder> loose = new LinkedHashMap<>();
     /** By kind, the first path of a list whose elements have a part of an item, but no position. */
     private final Map<String, String> leftOut = new LinkedHashMap<>();
+    /** By the path of what holds it, the first path of an object with a position but no id. Its key may be its id. */
+    private final Map<String, String> nameless = new LinkedHashMap<>();
 
     JsonLists(Rows rows) {
         this.rows = rows;
@@ -93,22 +96,37 @@ final class JsonLists {
     }
 
     void leaveOutItem(JsonPath path, long line) {
-        if (loose.size() < MAX_PATHS) {
-            loose.putIfAbsent(path.text(), line);
+        String where = Columns.quote(path.text());
+        boolean room = loose.size() < MAX_PATHS || loose.containsKey(where);
+        loose.computeIfAbsent(room ? where : "a further path", _ -> LongStream.builder())
+                .add(line);
+    }
+
+    void leaveOutPosition(JsonPath path) {
+        if (nameless.size() < MAX_PATHS) {
+            nameless.putIfAbsent(
+                    path.text().substring(0, path.text().length() - path.last().length()), path.text());
         }
     }
 
     /** @param wrapper false if the value at the top of the file was a row, whose own report covers all that is in it */
     void endValue(boolean wrapper) {
         if (wrapper) {
-            loose.forEach((path, line) -> rows.reject(
-                    line, "what is at " + Columns.quote(path) + " has an id and a position, but is in no list"));
-            if (!leftOut.isEmpty()) {
-                List<String> paths = List.copyOf(leftOut.values());
-                rows.note(paths, () -> "lists left out, as nothing in them has a position: " + Columns.quote(paths));
-            }
+            loose.forEach((where, lines) -> lines.build()
+                    .forEach(line ->
+                            rows.reject(line, "what is at " + where + " has an id and a position, but is in no list")));
+            note("lists left out, as nothing in them has a position: ", leftOut);
+            note("objects with a position but no id are left out, such as ", nameless);
         }
         loose.clear();
         leftOut.clear();
+        nameless.clear();
+    }
+
+    private void note(String topic, Map<String, String> found) {
+        if (!found.isEmpty()) {
+            List<String> paths = List.copyOf(found.values());
+            rows.note(topic, paths, () -> topic + Columns.quote(paths));
+        }
     }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Scanner;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -40,6 +41,8 @@ final class JsonReader {
     static final String RECORD_SEPARATOR = "\u001e";
 
     private static final Set<String> LISTS = Set.of("features", "items");
+    /** A digit that is not part of a word, as those of "float64" are. */
+    private static final Pattern NUMBER = Pattern.compile("\\b\\d");
 
     private static final int MAX_SHAPES = 1000;
     /** So many elements without a position are held, until their array turns out to have an item. */
@@ -221,6 +224,16 @@ final class JsonReader {
 
     /** Reads the items of the arrays in this member of a wrapper, and returns whether any is a list of items. */
     private boolean findLists(JsonParser json, JsonPath path, LongSupplier line) {
+        return findLists(json, path, line, new ArrayList<>());
+    }
+
+    /** @param valued gets the names of the object's members that {@linkplain #mayHoldDegrees may hold degrees} */
+    private boolean findLists(JsonParser json, JsonPath path, LongSupplier line, List<String> valued) {
+        // JSON-LD says there what the names mean.
+        if (path.last().equals("@context")) {
+            json.skipChildren();
+            return false;
+        }
         if (json.isExpectedStartArrayToken()) {
             return readIfItems(json, path, line);
         }
@@ -239,20 +252,24 @@ final class JsonReader {
                 if (names.size() < MAX_MEMBERS && !isNameOfAPlace(name, json)) {
                     names.add(name);
                 }
+                List<String> inner = new ArrayList<>();
                 boolean crs = name.equals("crs") && !json.isExpectedStartArrayToken();
                 if (crs) {
                     foreignCrs = Crs.isForeign(JsonText.of(json));
                 } else if (foreignCrs && LISTS.contains(name)) {
                     found = true;
                 } else {
-                    found |= findLists(json, path.member(name), line);
+                    found |= findLists(json, path.member(name), line, inner);
+                }
+                if (valued.size() < MAX_MEMBERS && mayHoldDegrees(name, json, inner)) {
+                    valued.add(name);
                 }
                 // A text of that name counts only beside a list of items.
                 if (foreignCrs && (found || (crs && object))) {
                     throw new BadFileException("line " + line.getAsLong() + ": " + Crs.FOREIGN);
                 }
             }
-            passOverObject(path, firstLine, names, found);
+            passOverObject(path, firstLine, withChosenPaths(names), withChosenPaths(valued), found);
         }
         return found;
     }
@@ -264,20 +281,45 @@ final class JsonReader {
                 && CharMatcher.inRange('0', '9').matchesNoneOf(json.getString());
     }
 
-    /** Only the names of its members tell what it is, since it may have been too large to hold. */
-    private void passOverObject(JsonPath path, long line, List<String> members, boolean hasLists) {
+    /**
+     * Not if it only describes a column, as {@code "lat": "Latitude"} and {@code "lat": {"type": "number"}} do.
+     *
+     * @param json on the last token of the member's value
+     * @param inner the members of that value that may hold degrees
+     */
+    private boolean mayHoldDegrees(String name, JsonParser json, List<String> inner) {
+        if (json.hasToken(JsonToken.VALUE_STRING)) {
+            return NUMBER.matcher(json.getString()).find();
+        }
+        return !json.hasToken(JsonToken.END_OBJECT)
+                || inner.stream().anyMatch(member -> member.startsWith("$") || member.equals("geometries"))
+                || Columns.coordinates(inner, Map.of()) > 0
+                || withChosenPaths(List.of(name)).size() > 1;
+    }
+
+    private List<String> withChosenPaths(List<String> members) {
         List<String> names = new ArrayList<>(members);
         rows.chosen.values().stream()
                 .filter(column -> members.stream().anyMatch(member -> column.startsWith(member + ".")))
                 .forEach(names::add);
+        return names;
+    }
+
+    /** Only the names of its members tell what it is, since it may have been too large to hold. */
+    private void passOverObject(JsonPath path, long line, List<String> names, List<String> valued, boolean hasLists) {
+        int coordinates = hasLists ? 0 : Columns.coordinates(valued, rows.chosen);
         int score = Columns.score(names, rows.chosen);
         boolean feature = names.contains("properties") && (score == 2 || names.contains("geometry"));
-        if (!hasLists && (score == 3 || feature)) {
+        if (!hasLists && ((score == 3 && coordinates > 0) || feature)) {
             lists.leaveOutItem(path, line);
         } else if (score > 0 && lists.isKindTaken(path)) {
             lists.rejectAsNoList(path, line);
         } else {
             lists.passOver(path, line, score > 0);
+            // What has a name such as "location" is the position of the object around it.
+            if (coordinates == 2 && Columns.coordinates(List.of(path.last()), Map.of()) == 0) {
+                lists.leaveOutPosition(path);
+            }
         }
     }
 

@@ -29,10 +29,9 @@ record Position(String lat, String lon) {
         }
         Matcher pair = PAIR.matcher(text);
         if (pair.matches()) {
-            String name = Columns.plain(column);
-            if (name.matches("lat(lon|lng).*")) {
+            if (hasLatitudeFirst(column)) {
                 return new Position(pair.group(1), pair.group(2));
-            } else if (name.matches("(long?|lng)lat")) {
+            } else if (Columns.plain(column).matches("(long?|lng)lat")) {
                 return new Position(pair.group(2), pair.group(1));
             }
             throw new IllegalArgumentException("the position " + Columns.quote(cell) + " does not say which number is"
@@ -48,6 +47,10 @@ record Position(String lat, String lon) {
         }
         throw new IllegalArgumentException("the position " + Columns.quote(cell)
                 + (text.isEmpty() ? " is empty" : " is not one point in degrees, such as POINT (13.4 52.5)"));
+    }
+
+    static boolean hasLatitudeFirst(String column) {
+        return Columns.plain(column).matches("lat(lon|lng).*");
     }
 
     /** A GeoJSON geometry, or an object with a latitude and a longitude. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ final class Rows {
     /** What undecodable bytes are read as: half a surrogate pair, which no valid text holds. */
     static final char UNDECODABLE = (char) 0xDFFF;
 
+    static final String NAME_THE_ENCODING = "name the file's encoding, as in --encoding windows-1252";
+
     /** A file that starts with this many bad rows is being read the wrong way. */
     private static final int MAX_BAD_AT_START = 1000;
 
@@ -40,7 +43,7 @@ final class Rows {
 
     private final Report report;
     private final Consumer<Row> sink;
-    private final Set<Object> noted = new HashSet<>();
+    private final Map<String, Set<Object>> notedByTopic = new HashMap<>();
     private @Nullable Columns lastColumns;
     private long good;
     private long bad;
@@ -89,6 +92,12 @@ final class Rows {
 
     /** Says each kind of thing once. */
     void note(Object kind, Supplier<String> text) {
+        note("", kind, text);
+    }
+
+    /** Each topic has its own limit, so that no number of other notes hides it. */
+    void note(String topic, Object kind, Supplier<String> text) {
+        Set<Object> noted = notedByTopic.computeIfAbsent(topic, _ -> new HashSet<>());
         if (noted.size() < MAX_NOTES && noted.add(kind)) {
             report.note(text.get());
         }
@@ -115,11 +124,11 @@ final class Rows {
                             + "; keep one with --value-column or --field-column, or all with --rest-as-value");
         }
         if (!options.columns().containsKey(Field.LAYER) && rest.stream().anyMatch("layer"::equalsIgnoreCase)) {
-            // No limit on notes may hide this one.
-            if (noted.add("layer")) {
-                report.note("every row goes in the layer " + Columns.quote(String.valueOf(options.layer()))
-                        + "; --layer-column layer keeps the layers that the file names");
-            }
+            note(
+                    "layer",
+                    "",
+                    () -> "every row goes in the layer " + Columns.quote(String.valueOf(options.layer()))
+                            + "; --layer-column layer keeps the layers that the file names");
         }
     }
 
@@ -131,6 +140,7 @@ final class Rows {
             throw new IllegalArgumentException(
                     "latitude must be from -90 to 90, not " + lat + "; are latitude and longitude swapped?");
         }
+        columns.sides.check(cells, lat, lon);
         String layer = name(line, columns.get(Field.LAYER, cells), guarded);
         if (layer.isEmpty()) {
             layer = Objects.requireNonNullElse(options.layer(), Item.DEFAULT_LAYER);
@@ -265,8 +275,8 @@ final class Rows {
                 continue;
             }
             if (i + 1 == text.length() || !Character.isSurrogatePair(unit, text.charAt(++i))) {
-                throw new IllegalArgumentException(Columns.quote(text) + " is not valid " + options.encoding()
-                        + "; name the file's encoding, as in --encoding windows-1252");
+                throw new IllegalArgumentException(
+                        Columns.quote(text) + " is not valid " + options.encoding() + "; " + NAME_THE_ENCODING);
             }
         }
         return text;

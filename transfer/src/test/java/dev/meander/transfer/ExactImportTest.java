@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -148,6 +149,9 @@ class ExactImportTest {
                 "lat,lon (times -1)",
                 "lat,lon (negative)",
                 "lat,lon (degw)",
+                "lat,lon (øW)",
+                "lat,lon (ᵒW)",
+                "lat (øS),lon",
                 "lat,lon (grados oeste)"
             })
     void aHeaderThatCountsWestOrSouthIsRefused(String names) {
@@ -187,6 +191,8 @@ class ExactImportTest {
                 "lat (EPSG:4326),lon (e.g. -71.06)",
                 "lat (driver's),lon (DD.dddd)",
                 "lat (oN),lon (between -180.0 and 180.0)",
+                "lat (Â°N),lon (⁰E)",
+                "lat (øN),lon (ᵒE)",
                 "lat (N-S),lon (degrees east; 0-360)"
             })
     void aHeaderThatOnlyMentionsWestOrSouthIsNot(String names) {
@@ -201,7 +207,17 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(rad) (converted from degrees)", "(m)", "[gon]", "(arcsec)", "(DD.MMSS)", "(D M S)"})
+    @ValueSource(
+            strings = {
+                "(rad) (converted from degrees)",
+                "(m)",
+                "[gon]",
+                "(arcsec)",
+                "(DD.MMSS)",
+                "(D M S)",
+                "(DM)",
+                "(degmin)"
+            })
     void anotherUnitIsRefused(String unit) {
         assertThatThrownBy(() -> read("a.csv", "id,lat,lon " + unit + "\na,0.7,1.2\n"))
                 .isInstanceOf(BadFileException.class)
@@ -209,7 +225,15 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"lat_lon (rad)", "lat_lon (°N °W)", "lon_lat (west positive)"})
+    @ValueSource(
+            strings = {
+                "lat_lon (rad)",
+                "lat_lon (°N °W)",
+                "lon_lat (west positive)",
+                "lat_lon (E N)",
+                "lon_lat (lat lon)",
+                "geometry (lat lon)"
+            })
     void theHeadingOfAPositionInOneCellCountsToo(String name) {
         assertThatThrownBy(() -> read("a.csv", "id," + name + "\na,0.7 1.2\n"))
                 .isInstanceOf(BadFileException.class)
@@ -338,6 +362,10 @@ class ExactImportTest {
                 "`meta`:{`stations`:{`count`:1}}",
                 "`meta`:{`stations`:[`id`,`lat`,`lon`]}",
                 "`meta`:{`id`:`reply`,`location`:`Berlin`}",
+                "`fields`:{`id`:{`type`:`number`},`lat`:{`type`:`number`,`pgtype`:`float8`},`lon`:{`type`:`number`}}",
+                "`fields`:{`id`:{`type`:`number`},`the_geom`:{`type`:`geometry`,`dims`:2,`srid`:4326}}",
+                "`@context`:{`id`:`@id`,`geometry`:{`@id`:`geojson:geometry`},`properties`:`geojson:properties`}",
+                "`labels`:{`id`:`ID`,`lat`:`Latitude`,`lon`:`float64`}",
                 "`center`:{`lat`:1,`lon`:2}",
                 "`plan`:{`routes`:[{`stations`:[{`id`:`a`}]}]}"
             })
@@ -348,6 +376,78 @@ class ExactImportTest {
             assertThat(reading.rows).extracting(Row::id).containsExactly("a");
             assertThat(reading.bad).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "`lat`:`1`,`lon`:`-2.5`",
+                "`lat`:{`$numberDouble`:`1`},`lon`:{`$numberDouble`:`2`}",
+                "`location`:{`lat`:1,`lon`:2}",
+                "`location`:`POINT (2 1)`",
+                "`geometry`:{`type`:`Point`,`coordinates`:[2,1]}"
+            })
+    void everyItemOutsideTheListsIsABadRow(String position) {
+        String groups = String.join(",", Collections.nCopies(3, "{`station`:{`id`:`b`," + position + "}}"));
+        Reading reading = read("a.json", "{`lockers`:[{`id`:`a`,`lat`:1,`lon`:2}],`g`:[" + groups + "]}");
+        assertThat(reading.bad).hasSize(3);
+        assertThat(reading.notes).noneMatch(note -> note.contains("no id"));
+    }
+
+    @Test
+    void itemsKeyedByTheirIdsAreReported() {
+        Reading reading = read("a.json", "{`lockers`:[{`id`:`a`,`lat`:1,`lon`:2}],`bikes`:{`b1`:{`lat`:1,`lon`:2}}}");
+        assertThat(reading.notes).anyMatch(note -> note.contains("bikes.b1"));
+        KnownIssue.shows(
+                "bad rows", () -> assertThat(reading.bad).as("bad rows").hasSize(1));
+    }
+
+    @Test
+    void manyNotesDoNotHideAListThatIsLeftOut() {
+        String states = IntStream.range(0, 30)
+                .mapToObj(i -> "`s" + i + "`:[{`id`:`a`,`lat`:1,`lon`:2}],")
+                .collect(Collectors.joining());
+        assertThat(read("a.json", "{" + states + "`wyoming`:[{`id`:`b`}]}").notes)
+                .anyMatch(note -> note.contains("wyoming"));
+    }
+
+    @Test
+    void aHeadingInAnotherEncodingIsRefusedForThat() {
+        byte[] file = "id,Latitude (°N),Longitude (°E)\na,1,2\n".getBytes(ISO_8859_1);
+        assertThatThrownBy(() -> Reading.of("a.csv", file, ReadOptions.DEFAULTS))
+                .hasMessageContaining("--encoding");
+        assertThat(Reading.of("a.csv", file, new ReadOptions(null, ISO_8859_1, null, Map.of(), false, false))
+                        .items())
+                .containsExactly("default/a 1.0 2.0 ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"N/S,E/W", "lat_dir,lon_dir", "GPSLatitudeRef,GPSLongitudeRef", "Hemisphere (N/S),Hemisphere (E/W)"})
+    void aPositiveNumberBesideSouthOrWestIsABadRow(String northOrSouth, String eastOrWest) {
+        Reading reading = read(
+                "a.csv",
+                "id,lat," + northOrSouth + ",lon," + eastOrWest + ",wind_dir\n"
+                        + "a,1,N,2,W,N\nb,1,south,2,E,N\nc,-1,S,-2,W,N\nd,1,N,2,E,W\ne,0,S,0,W,S\n");
+        assertThat(reading.rows).extracting(Row::id).containsExactly("c", "d", "e");
+        assertThat(reading.bad).hasSize(2);
+    }
+
+    @Test
+    void soIsOneBesideAColumnWhoseNameIsNotKnown() {
+        Reading reading = read("a.csv", "id,lat,lon,lado\na,1,2,W\n");
+        KnownIssue.shows(
+                "bad rows", () -> assertThat(reading.bad).as("bad rows").hasSize(1));
+    }
+
+    @Test
+    void radiansAreRefusedOutsideBrackets() {
+        assertThatThrownBy(() -> numbered("id,lat_rad,lon_rad\na,0.7,1.2\n")).hasMessageContaining("radians");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lat_lon (negative for west and south),1 2", "lon_lat (E N),2 1", "geometry (lon lat),POINT (2 1)"})
+    void aRemarkThatLeavesTheOrderAsItIsPasses(String name, String cell) {
+        assertThat(read("a.csv", "id," + name + "\na," + cell + "\n").items()).containsExactly("default/a 1.0 2.0 ");
     }
 
     @Test
