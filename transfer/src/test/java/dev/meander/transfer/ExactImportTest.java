@@ -439,6 +439,13 @@ class ExactImportTest {
                 "bad rows", () -> assertThat(reading.bad).as("bad rows").hasSize(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"(DDW)", "(Wdeg)", "(GMS)"})
+    void aSideOrUnitInAnUnknownWordIsRefused(String remark) {
+        Reading reading = read("a.csv", "id,lat,lon " + remark + "\na,1,2\n");
+        KnownIssue.shows("saved", () -> assertThat(reading.rows).as("saved").isEmpty());
+    }
+
     @Test
     void radiansAreRefusedOutsideBrackets() {
         assertThatThrownBy(() -> numbered("id,lat_rad,lon_rad\na,0.7,1.2\n")).hasMessageContaining("radians");
