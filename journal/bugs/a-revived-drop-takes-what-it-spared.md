@@ -14,6 +14,13 @@ The note is one stamp for all layers, so a later drop of any layer makes a home 
 
 The first two forms of the test passed without the fix. In one the revived drop ran on before the comparison. In the other its steps to the ground stayed within one server, where the simulated network cannot lose them.
 
-**Cost.** A drop in doubt spares patched items again in one case: their ground and the drop's own home are revived, their home has forgotten a later drop of another layer, and no such row is found. A repeat of the drop takes them. A stamp for each layer in the home, as the ground has, would narrow that, and was not tried.
+A model that tried to break this fix confirmed it on real processes, where 86 to 97 of 120 items had been lost and none now was. It then found the other half: the home's copy may also be from *before* its cut. That lost 23 to 59 of 120, which 0.3.0 keeps.
+No disk tells such an item from one that was patched before the cut: its row is on unerased ground, and newer than all that its home's copy knows. The rule had been written for the patch, and had chosen to delete. It now deletes only if the drop cannot have ended,
+since some ground that lost no history has yet to erase it, or if the home's copy knows the write and had no cut. Deleting the item and listing it was weighed, but that cannot be undone, while a drop can be repeated.
+A mark in the row that it was put and not patched would tell the two apart. That is a new row format, and was not tried.
 
-**Test.** `DropScenarioTest.aDropThatARecoveryBringsBackSparesWhatItSparedBefore`, which kept 17 to 24 of 40 items without the fix. `itDoesSoThoughTheGroundWasQuietSince` is the expected failure for the cost.
+**Cost.** This takes back part of the earlier fix. Where all ground that lacks the drop is revived, the drop spares items that were patched while it ran, if their home's copy lacks the patch or has forgotten a later drop of another layer. That holds also for a drop that
+had succeeded. A damaged copy gets no help from a newer row. Three tests that passed are now expected failures, with their workloads unchanged. Each has a new twin that passes, with sound ground or with a copy that knows the patches.
+
+**Test.** `DropScenarioTest.aDropThatARecoveryBringsBackSparesWhatItSparedBefore`, whose five cases kept 17 to 25 of 40 items without the fix. The expected failures are the second cases of `aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom`,
+the two tests after it, and `itsItemsStayAwayIfARecoveryGoesBackToTheMerge`.

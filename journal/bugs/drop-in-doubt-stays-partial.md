@@ -37,7 +37,7 @@ therefore ended all renewals, and such a drop stayed partial: 28 of 40 items wer
 - One stamp stood for all layers, so such an item stayed if any other layer had been dropped meanwhile. The ground now keeps a stamp for each of its latest 64 layers (`ErasedDrops`). That alone left 15 of 40, since the home's
   one stamp has the same fault and its cut was then too low for patches that it did know. So the ground's word now counts for those too.
 
-What is left: the item stays if its ground has erased later drops of more than 64 layers, or if the drop began at cluster version 1, which records nothing. Keeping an item is then the lesser harm.
+On revived ground that rule [lost items, and was narrowed](a-revived-drop-takes-what-it-spared.md). What else is left: the item stays if its ground has erased later drops of more than 64 layers, or if the drop began at cluster version 1, which records nothing. Keeping an item is then the lesser harm.
 A stamp for every layer ever dropped would grow without bound in each range's record. The version of an item's creation would close it, but must be in the ground's row, since the home's is what was lost: 8 bytes a row and a new row format, which was not tried.
 
 ## Cost

@@ -251,12 +251,7 @@ class DropScenarioTest {
         patchAll(stage);
         passRetention(stage);
         loseSteps(stage, _ -> false);
-        stage.world.runFor(15 * World.SECONDS);
-
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
+        assertEmptied(stage, true);
     }
 
     @Test
@@ -328,41 +323,41 @@ class DropScenarioTest {
         assertEmptied(stage);
     }
 
-    /** The revived homes cannot tell such an item from one that was put after the drop had ended. */
-    @Test
-    void aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom() {
+    /** Only ground that has lost no history tells such an item from one that was put after its home's cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom(boolean groundIsRevived) {
         Stage stage = withHeldUpDrop();
-        reviveBothHomesAfterUnseenPatches(stage);
-        assertEmptied(stage);
+        reviveBothHomesAfterUnseenPatches(stage, groundIsRevived);
+        assertEmptied(stage, groundIsRevived);
     }
 
-    @Test
-    void itDoesSoThoughAnotherLayerWasDroppedMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesSoThoughAnotherLayerWasDroppedMeanwhile(boolean groundIsRevived) {
         Stage stage = withHeldUpDrop();
         call(stage, client -> client.dropLayer("scooters")).join();
-        reviveBothHomesAfterUnseenPatches(stage);
-        assertEmptied(stage);
+        reviveBothHomesAfterUnseenPatches(stage, groundIsRevived);
+        assertEmptied(stage, groundIsRevived);
     }
 
-    /** The homes have one stamp for all the drops that they have forgotten, and the ground has no row from since. */
-    @Test
-    void itDoesSoThoughTheGroundWasQuietSince() {
+    /** The homes have one stamp for all the drops that they have forgotten, so the ground needs a row from since. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itTakesKnownPatchesFromRevivedGroundThoughTheHomeHasForgottenALaterDrop(boolean groundIsQuiet) {
         Stage stage = withHeldUpDrop();
         call(stage, client -> client.dropLayer("scooters")).join();
         stage.place(Key.FIRST, stage.cluster.machines.subList(0, 3));
         patchAll(stage);
         passRetention(stage);
         passRetention(stage);
-        call(stage, client -> client.dropLayer("lockers")).join();
+        if (groundIsQuiet) {
+            call(stage, client -> client.dropLayer("lockers")).join();
+        }
         Stream.of(0, 1, 3, 4).map(stage.cluster.machines::get).forEach(machine -> machine.stop(true));
         loseSteps(stage, _ -> false);
         new Operator(stage.cluster).recover();
-        stage.world.runFor(15 * World.SECONDS);
-
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
+        assertEmptied(stage, groundIsQuiet);
     }
 
     /** The ground has one stamp for all but the latest layers. */
@@ -371,13 +366,8 @@ class DropScenarioTest {
         Stage stage = withHeldUpDrop();
         IntStream.rangeClosed(0, 64)
                 .forEach(i -> call(stage, client -> client.dropLayer("l" + i)).join());
-        reviveBothHomesAfterUnseenPatches(stage);
-        stage.world.runFor(15 * World.SECONDS);
-
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
+        reviveBothHomesAfterUnseenPatches(stage, false);
+        assertEmptied(stage, true);
     }
 
     /** The layer's own home remembers the drop. Later on only the ground of Sydney does. */
@@ -528,12 +518,7 @@ class DropScenarioTest {
         stage.world.runFor(10 * World.SECONDS);
         leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
         new Operator(stage.cluster).recover();
-        stage.world.runFor(15 * World.SECONDS);
-
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
+        assertEmptied(stage, true);
     }
 
     /** The drop reaches the distant home at last, and no ground. */
@@ -563,12 +548,7 @@ class DropScenarioTest {
         stage.place(Key.FIRST, stage.cluster.machines.subList(0, 3));
         patchAll(stage);
         recoverWithLastDisk(stage, Machine::wipe);
-        stage.world.runFor(15 * World.SECONDS);
-
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
+        assertEmptied(stage, true);
     }
 
     private static void recoverWithLastDisk(Stage stage, Consumer<Machine> harm) {
@@ -595,15 +575,20 @@ class DropScenarioTest {
         assertEmptied(stage);
     }
 
-    /** The drop ends. The ground then goes back to just after the merge, and the distant home to before its patches. */
-    @Test
-    void itsItemsStayAwayIfARecoveryGoesBackToTheMerge() {
+    /** The drop ends. The ground then goes back to just after the merge, and the distant home to before its cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsItemsStayAwayIfARecoveryGoesBackToTheMerge(boolean patchesAreLost) {
         Stage stage = withHeldUpDrop();
         List<Machine> machines = stage.cluster.machines;
         List<DiskImage> copies = new ArrayList<>();
         mergeHalfErasedGround(stage, () -> {
             copies.add(machines.get(5).drive.image.copy());
             patchAll(stage);
+            if (!patchesAreLost) {
+                stage.world.runFor(2 * World.SECONDS);
+                copies.set(0, machines.get(5).drive.image.copy());
+            }
         });
         copies.add(machines.get(8).drive.image.copy());
         withoutPlanner(stage);
@@ -618,7 +603,7 @@ class DropScenarioTest {
         loseSteps(stage, _ -> false);
         new Operator(stage.cluster).recover();
 
-        assertEmptied(stage);
+        assertEmptied(stage, patchesAreLost);
     }
 
     /** The ground moves to three new servers. Only its first range, which has no bikes, erases the drop, and then absorbs the other. */
@@ -654,9 +639,22 @@ class DropScenarioTest {
                 : message);
     }
 
-    private static void reviveBothHomesAfterUnseenPatches(Stage stage) {
+    private static void reviveBothHomesAfterUnseenPatches(Stage stage, boolean groundToo) {
         List<Machine> machines = stage.cluster.machines;
-        stage.place(Key.FIRST, machines.subList(0, 3));
+        if (groundToo) {
+            stage.place(Key.FIRST, machines.subList(0, 3));
+        } else {
+            stage.cluster.startServers(3);
+            stage.world.runFor(5 * World.SECONDS);
+            stage.place(Key.FIRST, machines.subList(6, 9));
+            // The planner's orders reach the leaders on its own server.
+            stage.place(Span.CONTROL.start(), machines.subList(6, 9));
+            for (RangeDescriptor home : stage.cluster.ranges(Span.HOMES)) {
+                int first = Wire.span(home).contains(LayerNames.homeKey("bikes")) ? 0 : 3;
+                stage.place(Wire.span(home).start(), machines.subList(first, first + 3));
+            }
+            stage.world.runFor(2 * World.SECONDS);
+        }
         machines.get(5).stop(true);
         patchAll(stage);
         passRetention(stage);
@@ -688,15 +686,19 @@ class DropScenarioTest {
         assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES);
     }
 
-    /** Its own home and the ground go back to the middle of the drop, which the distant home has since forgotten. */
+    /**
+     * Its own home and the ground go back to the middle of the drop. The distant home has since forgotten that, or its old
+     * copy is from before its cut.
+     */
     @ParameterizedTest
-    @ValueSource(strings = {"serving", "revived", "damaged"})
+    @ValueSource(strings = {"serving", "revived", "damaged", "old", "old, damaged"})
     void aDropThatARecoveryBringsBackSparesWhatItSparedBefore(String distantHome) {
         Stage stage = withHeldUpDrop();
         List<Machine> machines = stage.cluster.machines;
         stage.cluster.startServers(3);
         stage.world.runFor(5 * World.SECONDS);
         stage.place(Key.FIRST, machines.subList(6, 9));
+        DiskImage distant = machines.get(5).drive.image.copy();
         loseErasures(stage, _ -> true);
         stage.world.runFor(10 * World.SECONDS);
         stage.populate(BIKES);
@@ -715,7 +717,10 @@ class DropScenarioTest {
         Stream.of(0, 1, 3, 4, 6, 7).map(machines::get).filter(stopped::contains).forEach(Machine::wipe);
         machines.get(2).restore(own);
         machines.get(8).restore(ground);
-        if (distantHome.equals("damaged")) {
+        if (distantHome.startsWith("old")) {
+            machines.get(5).restore(distant);
+        }
+        if (distantHome.endsWith("damaged")) {
             machines.get(5).drive.damage(Span.HOMES);
         }
         stopped.forEach(Machine::start);
@@ -827,6 +832,18 @@ class DropScenarioTest {
         stage.world.runFor(10 * World.SECONDS);
         loseSteps(stage, _ -> false);
         new Operator(stage.cluster).recover();
+    }
+
+    private static void assertEmptied(Stage stage, boolean isKnownIssue) {
+        if (!isKnownIssue) {
+            assertEmptied(stage);
+            return;
+        }
+        stage.world.runFor(15 * World.SECONDS);
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
     }
 
     private static void assertEmptied(Stage stage) {

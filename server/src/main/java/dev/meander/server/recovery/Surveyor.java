@@ -95,6 +95,7 @@ final class Surveyor {
                         if (found.copy.getDamagedCount() > 0) {
                             found.copy.addAllCuts(cutsOf(found.record, tail));
                             found.copy.setForgottenDrop(found.record.getMeta().getForgottenDrop());
+                            found.copy.setMark(found.record.getMeta().getMark());
                             found.copy.addAllPatches(tail.patches());
                         }
                         survey.addCopies(found.copy);

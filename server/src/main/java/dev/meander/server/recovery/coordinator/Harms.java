@@ -89,6 +89,7 @@ final class Harms {
                 .setRange(RangeDescriptor.newBuilder().setSpan(copy.getRange().getSpan()))
                 .addAllCuts(copy.getCutsList())
                 .setForgottenDrop(copy.getForgottenDrop())
+                .setMark(copy.getMark())
                 .setGeneration(generation)
                 .build());
     }

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The drops that revived ranges have yet to finish. Some are under way, and no home vouches for them as the first, since
@@ -49,6 +50,8 @@ final class UnfinishedDrops {
     /** Of those, the ones of which every home that has had a cut keeps a trace. */
     private final Set<Drop> tracked = new HashSet<>();
 
+    private final Map<Drop, Boolean> notEnded = new HashMap<>();
+
     /** For each home's reply, by layer. */
     private final IdentityHashMap<RecoveryReply, Map<String, Missed>> missed = new IdentityHashMap<>();
 
@@ -59,6 +62,14 @@ final class UnfinishedDrops {
      * @param unseen those that its copy had surely not cut for
      */
     private record Missed(long upTo, List<Drop> unseen) {}
+
+    /**
+     * What a home, or the copies that it has taken the place of, can tell of its cuts.
+     *
+     * @param mark it knows nothing of later versions
+     * @param forgottenDrop it may have forgotten drops up to this stamp
+     */
+    private record Memory(List<Cut> cuts, long mark, long forgottenDrop) {}
 
     /** @param damagedHomes see {@link Harms#damagedHomes} */
     UnfinishedDrops(List<Copy> damagedHomes) {
@@ -143,8 +154,7 @@ final class UnfinishedDrops {
             RecoveryReply home = ranges.at(name.homeKey());
             Missed drops = missedBy(home, name.layer());
             long upTo = Math.max(drops.upTo, cutWhenDamaged(name));
-            long forgotten = revived ? forgottenDrop(name, home, newestByHome.getOrDefault(home, 0L)) : 0;
-            if (inCopy.test(each) && escapes(name, each.getCell(), home, drops.unseen, revived, forgotten)) {
+            if (inCopy.test(each) && escapes(each, memoryOf(name, newestByHome), drops.unseen, revived)) {
                 deletions.add(deletion(each, each.getVersion()));
             } else if (upTo != 0 && (each.getVersion() <= upTo || each.getKind() == Evidence.Kind.HOME)) {
                 // An item that was put again must not be set back to before the drop.
@@ -191,49 +201,64 @@ final class UnfinishedDrops {
         });
     }
 
-    /**
-     * The highest stamp of a drop that may have ended after the ground's copy, and whose cut the item's home has forgotten.
-     * It would have cleared that cut under a higher version than any that it gave to a row of the copy.
-     *
-     * @param inCopy one such version
-     */
-    private long forgottenDrop(ItemName name, RecoveryReply home, long inCopy) {
-        if (beganEmpty(home)) {
-            return damagedCopiesOf(name).stream()
-                    .mapToLong(Copy::getForgottenDrop)
-                    .max()
-                    .orElse(0);
+    /** Null for a home that has begun empty, with no damaged copy to tell of it. */
+    private @Nullable Memory memoryOf(ItemName name, IdentityHashMap<RecoveryReply, Long> newestByHome) {
+        RecoveryReply home = ranges.at(name.homeKey());
+        RangeMeta meta = home.getMeta();
+        if (!RangeMetas.isRevived(home) || meta.getMarkWhenLost() != 0) {
+            // A cut is cleared under a higher version than any that the home gave to a row of unerased ground.
+            boolean forgotSince = newestByHome.getOrDefault(home, 0L) < meta.getForgotten();
+            return new Memory(
+                    meta.getCutsList(),
+                    RangeMetas.isRevived(home) ? meta.getMarkWhenLost() : Long.MAX_VALUE,
+                    forgotSince ? meta.getForgottenDrop() : 0);
         }
-        return inCopy < home.getMeta().getForgotten() ? home.getMeta().getForgottenDrop() : 0;
+        List<Copy> copies = damagedCopiesOf(name);
+        if (copies.isEmpty()) {
+            return null;
+        }
+        List<Cut> cuts = new ArrayList<>(meta.getCutsList());
+        copies.forEach(copy -> cuts.addAll(copy.getCutsList()));
+        return new Memory(
+                cuts,
+                copies.stream().mapToLong(Copy::getMark).max().orElseThrow(),
+                copies.stream().mapToLong(Copy::getForgottenDrop).max().orElseThrow());
     }
 
-    private static boolean beganEmpty(RecoveryReply home) {
-        return RangeMetas.isRevived(home) && home.getMeta().getMarkWhenLost() == 0;
-    }
-
     /**
-     * Whether a drop takes the item though a backdated cut may be too low for it. No drop
-     * ends before all ground has erased it, so ground that has not holds nothing from after its end. But a home that has
-     * its cut, or may have forgotten it, has had its turn, and what is newer may stay.
+     * Whether a drop takes the item though a backdated cut may be too low for it. No drop ends before all ground has erased
+     * it, so ground that has not holds nothing from after its end. But a home that has its cut has had its turn, and what
+     * is newer stays. If the drop may have ended, and so have spared the item, the home must surely have had no cut yet.
      */
-    private boolean escapes(
-            ItemName name, long cell, RecoveryReply home, List<Drop> unseen, boolean revived, long forgottenDrop) {
-        List<Cut> cuts = new ArrayList<>(home.getMeta().getCutsList());
-        if (beganEmpty(home)) {
-            // Only a damaged copy can tell that it had no cut.
-            List<Copy> copies = damagedCopiesOf(name);
-            if (copies.isEmpty()) {
-                return false;
-            }
-            copies.forEach(copy -> cuts.addAll(copy.getCutsList()));
+    private boolean escapes(Evidence item, @Nullable Memory home, List<Drop> unseen, boolean revived) {
+        if (home == null) {
+            return false;
         }
-        Key key = name.groundKey(cell);
+        ItemName name = ItemName.of(item.getName());
+        Key key = name.groundKey(item.getCell());
         RangeMeta ground = ranges.at(key).getMeta();
-        return Stream.concat(underWay.stream().filter(drop -> drop.getStamp() > forgottenDrop), unseen.stream())
+        return Stream.concat(underWay.stream(), unseen.stream())
                 .filter(drop -> drop.getLayer().equals(name.layer())
                         && !Erasures.lacking(ground, revived, drop, Span.of(key))
                                 .isEmpty())
-                .anyMatch(drop -> cuts.stream().noneMatch(cut -> cut.getDrop().equals(drop)));
+                .filter(drop ->
+                        home.cuts.stream().noneMatch(cut -> cut.getDrop().equals(drop)))
+                .anyMatch(drop ->
+                        hasNotEnded(drop) || (item.getVersion() <= home.mark && drop.getStamp() > home.forgottenDrop));
+    }
+
+    /** Whether some ground that has lost no history has yet to erase it. */
+    private boolean hasNotEnded(Drop drop) {
+        return notEnded.computeIfAbsent(
+                drop,
+                _ -> ranges.in(Span.GROUND).stream()
+                        .filter(ground -> !RangeMetas.isRevived(ground))
+                        .anyMatch(ground -> !Erasures.lacking(
+                                        ground.getMeta(),
+                                        false,
+                                        drop,
+                                        Wire.span(ground.getRange().getRange()))
+                                .isEmpty()));
     }
 
     private static Evidence deletion(Evidence of, long upTo) {
