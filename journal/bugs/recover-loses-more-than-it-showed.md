@@ -37,8 +37,9 @@ A model testing the operator's tools then found the next gap. A run with no look
 lost 50 of 100 items: the fence had given the disk up, so it no longer counted as silent. A run that finds no look now saves its first plan as one before it fences.
 
 The same model found that a run which resumes after the founding was held to nothing, since no key is lost by then. But the comparison still searches set-aside folders for items that had moved, and only on servers that answer: with one down,
-35 to 39 of 150 such items were given up. It now needs the servers of the look's copies, also under `--plan`. A look at that stage has no copies to show, so it keeps the earlier ones that answer, and names the others.
-Those are matched by the server's name, since a survey that lists set-aside folders also reads them whole.
+35 to 39 of 150 such items were given up. It now needs the disks of the look's copies, also under `--plan`. A look at that stage shows which disks of the lost ranges are away.
+The first form spared itself a survey of the copies, and a model broke it twice within minutes. It matched disks by their server's name, so a server on an empty folder passed. And each look only narrowed the one before, so a server that had been away once never counted again.
+A resumed run or look now reads the copies of those ranges once more.
 
 **Cost.** A script that runs `recover --accept-loss` with a disk lost, and never looks, now stops with nothing changed. The steps of 0.3.0 have the look, so one that follows them goes on.
 A look at an outage that then ended by itself holds the next recovery too, which asks for a new look. A look makes each server write a checkpoint. Servers of 0.3.0 keep no look.

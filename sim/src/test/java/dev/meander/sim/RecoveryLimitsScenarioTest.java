@@ -184,8 +184,8 @@ class RecoveryLimitsScenarioTest {
 
     /** The comparison may need any set-aside folder, for an item that was moving. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRunThatResumesAfterTheFoundingIsHeldToTheLookToo(boolean looksBetween) {
+    @ValueSource(strings = {"stops", "stops after a look", "stops, returns and stops", "returns empty"})
+    void aRunThatResumesAfterTheFoundingIsHeldToTheLookToo(String source) {
         List.of(n1, n2).forEach(machine -> machine.stop(true));
         List.of(n1, n2).forEach(machine -> machine.drive.setAside());
         cluster.machines.forEach(Machine::start);
@@ -195,19 +195,34 @@ class RecoveryLimitsScenarioTest {
         first.interrupt();
         cluster.network.setCensor(message -> message);
         stage.world.runFor(10 * SECONDS);
-        if (looksBetween) {
-            operator.look();
+        if (source.equals("stops, returns and stops")) {
+            n2.stop(true);
+            stage.world.runFor(10 * SECONDS);
+            assertThat(List.of(looksAndMisses("n2"), looksAndMisses("n2"))).containsOnly(true);
+            n2.start();
+            stage.world.runFor(10 * SECONDS);
+        }
+        if (source.equals("stops after a look") || source.equals("stops, returns and stops")) {
+            assertThat(looksAndMisses("n2")).isFalse();
         }
         n2.stop(true);
+        if (source.equals("returns empty")) {
+            n2.wipe();
+            n2.start();
+        }
         stage.world.runFor(10 * SECONDS);
 
         assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("no answer from n2");
 
-        Operator.Run look = operator.begin(false);
-        look.await();
-        assertThat(look.hasSaid("No answer from n2")).isTrue();
+        assertThat(looksAndMisses("n2")).isTrue();
         operator.begin(true).await();
         assertThat(served()).containsExactly("b0");
+    }
+
+    private boolean looksAndMisses(String server) {
+        Operator.Run look = operator.begin(false);
+        look.await();
+        return look.hasSaid("No answer from " + server);
     }
 
     private Operator stranger() {

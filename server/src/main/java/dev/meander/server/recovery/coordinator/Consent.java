@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
@@ -77,7 +77,7 @@ final class Consent {
         if (!failed.isEmpty()) {
             throw new RecoveryException(
                     Failure.Code.UNAVAILABLE,
-                    "the disk of " + names(failed) + " was there earlier in this run, and is not now");
+                    "the disk of " + names(session, failed) + " was there earlier in this run, and is not now");
         }
         if (code != null && disks == null && code.equals(codeOf(census, plan))) {
             disks = silent;
@@ -90,8 +90,7 @@ final class Consent {
         if (!plan.groundWithoutCopy().spans().stream().allMatch(withoutCopy::covers)) {
             throw refusal("some ground would start empty, since no server that answers has a copy of it", silent);
         }
-        Set<Long> atHand = disksOf(census.copies().stream());
-        atHand.addAll(census.everyone().keySet());
+        Set<Long> atHand = atHand(census);
         if (code == null
                 && looks.isEmpty()
                 && silent.stream().anyMatch(disk -> !atHand.contains(disk) && !isSuperseded(disk, census, plan))) {
@@ -110,36 +109,44 @@ final class Consent {
         }
     }
 
-    /** Throws unless a run that finds its ranges founded may go on. It still searches the set-aside folders for items. */
-    void requireSources(Census census) {
-        Set<Long> away = shownSources(census, false);
-        if (!away.isEmpty()) {
-            throw refusal("a copy that the last look showed is no longer within reach", away);
-        }
+    /**
+     * Throws unless a run that finds its ranges founded may go on. It still searches their former disks for items.
+     *
+     * @param revived the keys of those ranges
+     */
+    CompletableFuture<Void> requireSources(SpanSet revived) {
+        Set<Long> shown = new TreeSet<>(Rescue.disks(session));
+        shown.retainAll(
+                looks.stream().flatMap(look -> look.getSourcesList().stream()).toList());
+        return shown.isEmpty()
+                ? completedFuture(null)
+                : surveys.take(revived).thenAccept(census -> {
+                    Set<Long> away = Sets.difference(shown, atHand(census));
+                    if (!away.isEmpty()) {
+                        throw refusal("a copy that the last look showed is no longer within reach", away);
+                    }
+                });
     }
 
-    /** Of a look at such ranges: the earlier looks' disks, but for those that it reports as away. */
-    Look termsOfRest(Census census, Consumer<String> report) {
-        Set<Long> away = shownSources(census, false);
+    /** Of a look at such ranges: their former disks, but for those that it reports as away. */
+    static Look termsOfRest(Session session, Census census, Consumer<String> report) {
+        Set<Long> former = new TreeSet<>(Rescue.disks(session));
+        Set<Long> away = Sets.difference(former, atHand(census));
         if (!away.isEmpty()) {
-            report.accept("No answer from " + names(away)
-                    + ", which may have the only copy of some items. A recovery would now give those up");
+            report.accept("No answer from " + names(session, away)
+                    + " with a disk of the lost ranges. A recovery gives up the items that only such a disk has");
         }
         return Look.newBuilder()
                 .setCluster(census.cluster())
-                .addAllSources(shownSources(census, true))
+                .addAllSources(Sets.difference(former, away))
                 .build();
     }
 
-    /** By whether a server of that name answers, on that disk or with it set aside. */
-    private Set<Long> shownSources(Census census, boolean answering) {
-        Set<String> names = census.everyone().values().stream()
-                .map(survey -> survey.getSelf().getName())
-                .collect(toSet());
-        return looks.stream()
-                .flatMap(look -> look.getSourcesList().stream())
-                .filter(disk -> names.contains(session.nameOf(disk)) == answering)
-                .collect(toCollection(TreeSet::new));
+    /** In use, or set aside with a copy of the keys that were surveyed. */
+    private static Set<Long> atHand(Census census) {
+        Set<Long> atHand = disksOf(census.copies().stream());
+        atHand.addAll(census.everyone().keySet());
+        return atHand;
     }
 
     /**
@@ -178,7 +185,7 @@ final class Consent {
     private RecoveryException refusal(String reason, Set<Long> silent) {
         return new RecoveryException(
                 Failure.Code.CONFLICT,
-                reason + (silent.isEmpty() ? "" : " (no answer from " + names(silent) + ")")
+                reason + (silent.isEmpty() ? "" : " (no answer from " + names(session, silent) + ")")
                         + ". Run this without --accept-loss and --plan, and read what it would do now");
     }
 
@@ -188,7 +195,7 @@ final class Consent {
                 .collect(toCollection(TreeSet::new));
     }
 
-    private String names(Collection<Long> nodes) {
-        return nodes.stream().map(session::nameOf).sorted().collect(joining(", "));
+    private static String names(Session session, Collection<Long> nodes) {
+        return nodes.stream().map(session::nameOf).distinct().sorted().collect(joining(", "));
     }
 }

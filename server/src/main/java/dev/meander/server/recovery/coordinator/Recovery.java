@@ -112,7 +112,8 @@ public final class Recovery {
 
     private CompletableFuture<Void> look(State state) {
         if (isResumed(state)) {
-            return looks.keep(state.census, lastLooks(state).termsOfRest(state.census, progress));
+            return surveys.take(held())
+                    .thenCompose(census -> looks.keep(census, Consent.termsOfRest(session, census, progress)));
         }
         return audit(state)
                 .thenCompose(_ -> looks.keep(
@@ -122,21 +123,18 @@ public final class Recovery {
 
     /** The look holds until a run has finished, since one that stops may have stopped for the best copy. */
     private CompletableFuture<Void> carryOut(State state, @Nullable String code) {
-        if (isResumed(state)) {
-            lastLooks(state).requireSources(state.census);
-        }
-        List<Look> shown = code == null ? looks.recall(state.census) : List.of();
-        return repair(state, new Consent(session, surveys, code, shown))
+        boolean resumed = isResumed(state);
+        List<Look> shown = code == null || resumed ? looks.recall(state.census) : List.of();
+        Consent consent = new Consent(session, surveys, code, shown);
+        return (resumed
+                        ? consent.requireSources(held()).thenCompose(_ -> repair(state, consent))
+                        : repair(state, consent))
                 .thenCompose(_ -> looks.keep(state.census, Look.getDefaultInstance()));
     }
 
     /** Whether an interrupted run has left only the comparison, for which there is no plan. */
     private boolean isResumed(State state) {
         return state.plan.lost().isEmpty() && !held().isEmpty();
-    }
-
-    private Consent lastLooks(State state) {
-        return new Consent(session, surveys, null, looks.recall(state.census));
     }
 
     private CompletableFuture<State> examine() {

@@ -44,7 +44,12 @@ final class Rescue {
     private Rescue(Session session, long maxBytes) {
         this.room = maxBytes;
         this.session = session;
-        this.disks = session.map.routes(Span.ALL).stream()
+        this.disks = disks(session);
+    }
+
+    /** Those that held the lost ranges. */
+    static List<Long> disks(Session session) {
+        return session.map.routes(Span.ALL).stream()
                 .flatMap(route -> route.range().getFormerNodesList().stream())
                 .distinct()
                 .toList();
