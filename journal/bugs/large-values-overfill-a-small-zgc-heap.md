@@ -19,6 +19,9 @@ over 256 KiB in a heap under 128 MiB.
 `ArraySpace` counts such a reply as 2 MiB. It asks for the collector only in those heaps, and as the client is made: a class that first
 initializes in a full heap may fail for good.
 
+A model that tried to break this found a regression: on a runtime without `java.management`, a client with a small heap could not connect. It now asks only if that module is there.
+It also found that `-Xmx255m` still overfills, since ZGC chooses its pages before the heap is rounded up to 256 MiB. That is left as an expected failure.
+
 ## Cost
 
 None with another collector or a larger heap, beyond that one question. Under 128 MiB with ZGC a full page of the default size counts
@@ -26,4 +29,4 @@ as 2 MiB, so an answer may be refused at an eighth of `maxAnswerBytes`. A lower 
 
 ## Test
 
-`LargeValuesTest.theyCountWithWhatTheyTakeOfASmallHeapUnderZgc`.
+`LargeValuesTest.theyCountWithWhatTheyTakeOfASmallHeapUnderZgc`, and the two after it.

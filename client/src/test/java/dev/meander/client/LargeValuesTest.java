@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.testkit.FreshJvm;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +44,21 @@ class LargeValuesTest {
                 FreshJvm.start(List.of("-XX:+UseZGC", "-Xmx" + heapMib + "m"), Application.class, valueBytes, fitting);
 
         assertThat(application.waitFor()).as("exit code").isZero();
+    }
+
+    /** ZGC chooses its pages by the size that is asked for, and then reports 256 MiB. */
+    @Test
+    void theyDoSoInAHeapThatIsRoundedUp() {
+        KnownIssue.shows("exit code", () -> theyCountWithWhatTheyTakeOfASmallHeapUnderZgc(255, "530000", "40"));
+    }
+
+    @Test
+    void aSmallHeapNeedsNoManagementModule() throws Exception {
+        List<String> flags = List.of("-Xmx200m", "--limit-modules", "java.base,java.logging,jdk.unsupported");
+
+        assertThat(FreshJvm.start(flags, Application.class, "530000", "10").waitFor())
+                .as("exit code")
+                .isZero();
     }
 
     static final class Application {

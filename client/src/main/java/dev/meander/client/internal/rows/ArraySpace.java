@@ -39,8 +39,10 @@ public final class ArraySpace {
         return bytes < PAGE_BYTES / 2 && isZgc() ? bytes : Long.MAX_VALUE;
     }
 
+    /** A runtime that was linked without that module cannot tell. */
     private static boolean isZgc() {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .anyMatch(collector -> collector.getName().startsWith("ZGC"));
+        return ModuleLayer.boot().findModule("java.management").isPresent()
+                && ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .anyMatch(collector -> collector.getName().startsWith("ZGC"));
     }
 }
