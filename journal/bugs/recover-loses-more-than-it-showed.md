@@ -35,6 +35,7 @@ A run is held to the looks that it finds. If a later look has left no trace with
 
 A model testing the operator's tools then found the next gap. A run with no look rightly began, since all disks answered, and stopped when the server with the best copy died after the fence. Its rerun went on without that server, and
 lost 50 of 100 items: the fence had given the disk up, so it no longer counted as silent. A run that finds no look now saves its first plan as one before it fences.
+A model that tried to break that got the same loss with a look left over from an earlier outage, so the plan is saved whenever no look has shown its copies. A leftover look that showed no copy at all still counts as consent to lose them.
 
 The same model found that a run which resumes after the founding was held to nothing, since no key is lost by then. But the comparison still searches set-aside folders for items that had moved, and only on servers that answer: with one down,
 35 to 39 of 150 such items were given up. It now needs the disks of the look's copies, also under `--plan`. A look at that stage shows which disks of the lost ranges are away.

@@ -162,15 +162,27 @@ class RecoveryLimitsScenarioTest {
     }
 
     /** The first run's fence has given up the disk of the best copy, so the second does not count it as silent. */
-    @Test
-    void aRerunIsHeldToTheCopiesOfARunThatFoundNoLook() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRerunIsHeldToTheCopiesOfARunThatFoundNoLook(boolean findsOneOfAnEarlierOutage) {
+        Operator runner = stranger();
+        if (findsOneOfAnEarlierOutage) {
+            n3.start();
+            stage.world.runFor(10 * SECONDS);
+            List.of(n1, n2).forEach(machine -> machine.stop(false));
+            runner.look();
+            List.of(n1, n2).forEach(Machine::start);
+            stage.world.runFor(10 * SECONDS);
+            n3.stop(true);
+            stage.world.runFor(10 * SECONDS);
+        }
         DiskImage old = n1.drive.image.copy();
         write(Edit.put(bike(1), PARIS));
         List.of(n1, n2).forEach(machine -> machine.stop(true));
         n1.restore(old);
         List.of(n1, n2).forEach(machine -> machine.drive.setAside());
         cluster.machines.forEach(Machine::start);
-        Operator.Run first = stranger().begin(true);
+        Operator.Run first = runner.begin(true);
         cluster.network.setCensor(
                 message -> message.getRecovery().hasRevive() ? Message.getDefaultInstance() : message);
         cluster.await("the fence", 120, () -> first.hasSaid("Founding"));

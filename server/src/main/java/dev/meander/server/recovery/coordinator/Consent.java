@@ -150,15 +150,26 @@ final class Consent {
     }
 
     /**
-     * Before a fence. The disks that it gives up will not count as silent again, so a run that has found no look leaves
-     * its first plan as one.
+     * Before a fence. The disks that it gives up will not count as silent again, so the first plan is kept as a look, unless
+     * one has shown its copies, or the loss of them all.
      */
     CompletableFuture<Void> holdReruns(Census census, Plan plan, Looks kept) {
-        if (code != null || !looks.isEmpty() || holdsReruns) {
+        Set<Long> sources = sources(plan);
+        if (code != null
+                || holdsReruns
+                || looks.stream()
+                        .map(look -> look.getSourcesCount() == 0 ? look.getSilentList() : look.getSourcesList())
+                        .anyMatch(shown -> shown.containsAll(sources))) {
             return completedFuture(null);
         }
         holdsReruns = true;
-        return kept.keep(census, termsOf(census, plan));
+        looks.forEach(look -> sources.addAll(look.getSourcesList()));
+        return kept.keep(
+                census,
+                termsOf(census, plan).toBuilder()
+                        .clearSources()
+                        .addAllSources(sources)
+                        .build());
     }
 
     /** Its server answers on another disk, and no lost range has it, as when it has set an old copy aside by itself. */
