@@ -23,10 +23,12 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
+- [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
+- [A paused machine made new items expire at once, if the other servers were down during its pause](a-lone-paused-survivor-expires-early.md)
 - [A quiet range never repeated a lost confirmation round](a-lost-round-is-never-repeated.md)
 - [After a merge amid a drop, `recover` brought dropped items back](a-merge-passes-for-an-erasure.md)
 - [A voter that missed a split waited for the neighbour](a-missed-split-waits-for-the-neighbour.md)
@@ -68,6 +70,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [Beyond memory, a page read everything before its cursor](cold-page-reads-all-before-it.md)
 - [`--cluster DIR` ran on whichever cluster had its ports](command-runs-on-other-local-cluster.md)
 - [Servers on copies of a cluster's folders had the originals' sound disks given up](copied-folders-condemn-their-originals.md)
+- [Commands for a copy of a local cluster's folder acted on the original](copied-local-cluster-acts-on-original.md)
 - [Copies of a cluster's folders pass for its servers after a move](copies-pass-for-a-move.md)
 - [Credentials were empty after a loss of power](credentials-not-synced.md)
 - [The `crs` of a collection inside a wrapper was ignored](crs-in-a-wrapper-ignored.md)
@@ -92,6 +95,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`--field-column` missed a padded header](field-column-not-found.md)
 - [The first burst of an overload waits long, or ends in doubt](first-burst-outlasts-its-writes.md)
 - [A flood of calls to frozen servers ended seconds past its timeout](floods-end-past-their-timeout.md)
+- [A put to sound ground is refused with a later put of its item](folded-put-shares-a-refusal.md)
 - [A put that was folded with older ones timed out with the oldest](folded-put-timed-out-early.md)
 - [A NUL got a formula past the export's guard](formula-behind-nul.md)
 - [A founder heard only one address of a name](founder-hears-one-address.md)
@@ -150,9 +154,11 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A quoted TSV cell was cut to its first line](old-tsv-export-cut.md)
 - [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
 - [One server's wrong clock took the time from a backup's items, and added it to new ones](one-wrong-clock-changes-time-left.md)
+- [An export published another export's unfinished file](overlapping-exports-publish-a-part.md)
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
+- [A paused gateway runs an abandoned `DEL` after its repeat has succeeded](paused-gateway-runs-an-abandoned-drop.md)
 - [`recover --plan` went on past bad blocks that it found after its fence](plan-ignores-later-bad-blocks.md)
 - [A burst of hard polygons stops a cluster](polygons-stop-a-cluster.md)
 - [A plain object's id was replaced by one under `properties`](properties-replace-a-plain-objects-id.md)
@@ -197,6 +203,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A restore set back writes that had been acknowledged](restore-overwrites-acknowledged-writes.md)
 - [`notes.retention-ms` could not be changed, and nothing said so](retention-setting-ignored.md)
 - [Rows above the header were skipped as a title](rows-above-header-skipped.md)
+- [A Redis search around a moving member lacked that member](search-around-a-member-lacks-it.md)
 - [A search chased a fast-moving item without end](search-chases-without-end.md)
 - [Searches were refused in the seconds after a bulk import](searches-refused-after-an-import.md)
 - [Shares of two backups passed as one](shares-of-two-backups-pass-as-one.md)
