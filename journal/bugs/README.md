@@ -157,6 +157,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [An export published another export's unfinished file](overlapping-exports-publish-a-part.md)
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
+- [A page that was its whole range was evicted before the search that had waited for it](page-evicted-before-its-search.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
 - [A paused gateway runs an abandoned `DEL` after its repeat has succeeded](paused-gateway-runs-an-abandoned-drop.md)
 - [`recover --plan` went on past bad blocks that it found after its fence](plan-ignores-later-bad-blocks.md)

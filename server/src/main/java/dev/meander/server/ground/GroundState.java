@@ -618,7 +618,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public boolean mayEvict(Shortage shortage) {
-        return (pages.isEmpty() || pages.isWhole())
+        return pages.mayClear(shortage)
                 && pageReads.isIdle()
                 && opening.isEmpty()
                 && !counting

@@ -88,6 +88,11 @@ final class Pages {
         return pages.isEmpty();
     }
 
+    /** Whether all may go at once: there is no page, or the range is whole and has not just been read as one. */
+    boolean mayClear(Shortage shortage) {
+        return whole == null ? pages.isEmpty() : !shortage.spares(whole.loadedNanos);
+    }
+
     long count() {
         return whole == null ? count : whole.index.count();
     }
