@@ -19,6 +19,8 @@ A process's command line names its log, as it did in 0.3.0, and so its folder. T
 A folder that was moved, or is reached through a link, therefore keeps its processes. While another copy runs at the same addresses nothing is started, since a new server would join that copy,
 and no client is made unless a server of this folder runs.
 
+A model that tried to break this moved a running cluster aside and an earlier copy into its place. Neither folder then owned the processes, and `cluster stop` left them running. The other folder must now list the process too.
+
 Two other ways were rejected without a trial. A new mark with the folder in it would not find the processes of 0.3.0. Requiring a running server for every client would end the wait of `status --wait` for a cluster that is about to start.
 
 ## Cost

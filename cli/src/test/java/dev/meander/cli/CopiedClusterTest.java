@@ -74,6 +74,19 @@ class CopiedClusterTest {
     }
 
     @Test
+    void aRunningClusterKeepsItsProcessesWhenAnEarlierCopyTakesItsPlace() throws IOException {
+        city.stop();
+        Path saved = Files.createDirectory(folder("saved"));
+        Files.copy(city.dir().resolve("cluster.json"), saved.resolve("cluster.json"));
+        city.start();
+        ProcessHandle gateway = city.process(LocalCluster.GATEWAY).orElseThrow();
+        Path old = Files.move(city.dir(), folder("old"));
+        Files.move(saved, city.dir());
+
+        assertThat(LocalCluster.open(old).process(LocalCluster.GATEWAY)).contains(gateway);
+    }
+
+    @Test
     void anotherPathToTheFolderIsNoCopy() throws IOException {
         Path link = Files.createSymbolicLink(dir.resolve("link"), city.dir());
         assertHasTheBike(link);

@@ -64,12 +64,16 @@ final class Processes {
                         + " one: meander cluster stop --dir " + copy);
     }
 
-    /** The folder that the process was started on, if that is not this one and still holds this cluster. */
+    /** The folder that the process was started on, if that is not this one and still holds this cluster and that process. */
     private Optional<Path> otherCopy(ClusterFile file, ProcessHandle process) {
         return Jvm.log(process).map(Path::getParent).map(Path::getParent).filter(folder -> {
             try {
+                ClusterFile other = ClusterFile.read(folder);
+                Long pid = process.pid();
                 return !Files.isSameFile(folder, dir)
-                        && ClusterFile.read(folder).id.equals(file.id);
+                        && other.id.equals(file.id)
+                        && (pid.equals(other.gatewayPid)
+                                || other.nodes.stream().anyMatch(node -> pid.equals(node.pid)));
             } catch (IOException | LaunchException moved) {
                 return false;
             }
