@@ -20,6 +20,9 @@ A server also saves its causal clock less the machine's uptime. A start in the s
 A reboot still stops it. If all the others reboot, the paused machine holds the time back, so items go late and not early. If only some do, the others show the pause.
 In the simulator, 3 to 5 servers returned together or in turn, with none or some of them rebooted. Of 288 runs, 264 saved items, and none lost one.
 
+A model that recorded clients after this fix refuted the claim about reboots: it holds only in a young cluster. The paused machine's saved time widens by 5% of its age, up to 15 s, and so seems to bear the wall clocks out after a shorter pause.
+With a pause of 7 s in a cluster of 140 s, items put in the first 2 s of service went up to 4.3 s early, in 4 of 4 runs. There was no time left to try a fix. `norIfThePauseIsShortAndAllOthersRebootInAnOlderCluster` is its expected failure.
+
 Two other fixes were rejected by reasoning:
 
 - To count no deadline after meeting a restarted peer, until told the time anew. After one restart during a zone's outage no server would trust its time, and all writes with `ttl_s` would be refused until the zone returned.

@@ -20,7 +20,8 @@ since some ground that lost no history has yet to erase it, or if the home's cop
 A mark in the row that it was put and not patched would tell the two apart. That is a new row format, and was not tried.
 
 **Cost.** This takes back part of the earlier fix. Where all ground that lacks the drop is revived, the drop spares items that were patched while it ran, if their home's copy lacks the patch or has forgotten a later drop of another layer. That holds also for a drop that
-had succeeded. A damaged copy gets no help from a newer row. Three tests that passed are now expected failures, with their workloads unchanged. Each has a new twin that passes, with sound ground or with a copy that knows the patches.
+had succeeded. A damaged copy gets no help from a newer row, and counts as lacking a patch that is only in its log. Three tests that passed are now expected failures, with their workloads unchanged. Each has a new twin that passes, with sound ground or with a copy that knows the patches.
+A model that reviewed them saw no safe rule for two. The third, of the merge, may have one: some ground had erased the drop, and that step carries every home's cut. Keeping those in its record was not tried.
 
 **Test.** `DropScenarioTest.aDropThatARecoveryBringsBackSparesWhatItSparedBefore`, whose five cases kept 17 to 25 of 40 items without the fix. The expected failures are the second cases of `aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom`,
 the two tests after it, and `itsItemsStayAwayIfARecoveryGoesBackToTheMerge`.

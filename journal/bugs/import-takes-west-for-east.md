@@ -14,7 +14,7 @@ The pattern had to match all that is in the brackets, while the column was recog
 
 ## Fix
 
-West or south counts as a word anywhere in the brackets, unless they also name the other side, a sign, or minutes: `(W negative)` and `(D M S)` are read as before.
+West or south counts as a word anywhere in the brackets, unless they also name the other side, a sign, or minutes: `(W negative)` and `(D M S)` were still read, until a later fix refused the second.
 
 A model trying to break that found both errors in it: `(+W/-E)` passed, and `(- for south)` and `(South Africa)` were refused. `Heading` now reads the brackets clause by clause, and asks which side has which sign.
 A second tester broke that too: `(West Positive)` passed for the name of a place, and the minus in `(degrees east -180 to 180)` was taken for east's sign. A sign before a digit no longer counts. `(W+ E-)` still passed.

@@ -14,6 +14,7 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,12 +126,22 @@ class PausedTimeScenarioTest {
     @CsvSource({"3, 0", "3, 1", "3, 2", "5, 0", "5, 2"})
     void norIfAllOthersRestartAsItWakes(int servers, int booted) {
         int early = IntStream.range(0, 4)
-                .map(seed -> goneEarlyAfterAllOthersRestart(seed, servers, booted))
+                .map(seed -> goneEarlyAfterAllOthersRestart(seed, servers, booted, 5, 40, 25))
                 .sum();
         assertThat(early).as("gone early").isZero();
     }
 
-    private static int goneEarlyAfterAllOthersRestart(int seed, int servers, int booted) {
+    /** The paused machine's saved time is by then so uncertain that it seems to bear the wall clocks out. */
+    @Test
+    void norIfThePauseIsShortAndAllOthersRebootInAnOlderCluster() {
+        int early = IntStream.range(0, 4)
+                .map(seed -> goneEarlyAfterAllOthersRestart(seed, 3, 2, 250, 9, 23))
+                .sum();
+        KnownIssue.shows("gone early", () -> assertThat(early).as("gone early").isZero());
+    }
+
+    private static int goneEarlyAfterAllOthersRestart(
+            int seed, int servers, int booted, int ageSeconds, int pauseSeconds, int ttlSeconds) {
         Stage stage = new Stage(seed, servers, Map.of());
         List<Machine> all = stage.cluster.machines;
         Machine sleeper = all.getFirst();
@@ -139,17 +150,17 @@ class PausedTimeScenarioTest {
         stage.place(bike(1).stored().homeKey(), all.subList(0, 3));
         stage.lead(Key.CONTROL, all.get(seed % 2));
         stage.lead(bike(1).stored().homeKey(), sleeper);
-        stage.world.runFor(5 * SECONDS);
+        stage.world.runFor(ageSeconds * SECONDS);
         List<Machine> others = all.subList(1, servers);
         others.forEach(machine -> machine.stop(others.indexOf(machine) < booted));
         stage.world.runFor(seed < 2 ? 0 : 6 * SECONDS);
         Runnable wake = sleeper.computer.suspend();
-        stage.world.runFor(40 * SECONDS);
+        stage.world.runFor(pauseSeconds * SECONDS);
         wake.run();
         others.forEach(Machine::start);
 
         stage.client.onFailure(_ -> {});
-        Details details = new Details(null, Map.of(), 25_000L, List.of());
+        Details details = new Details(null, Map.of(), ttlSeconds * 1000L, List.of());
         List<Outcome> outcomes = new ArrayList<>();
         for (int i = 1; i <= 120; i++) {
             Edit put = new Edit(bike(i), stage.town.place(), 0, Condition.NONE, details);
