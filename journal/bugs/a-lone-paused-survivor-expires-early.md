@@ -21,7 +21,9 @@ A reboot still stops it. If all the others reboot, the paused machine holds the 
 In the simulator, 3 to 5 servers returned together or in turn, with none or some of them rebooted. Of 288 runs, 264 saved items, and none lost one.
 
 A model that recorded clients after this fix refuted the claim about reboots: it holds only in a young cluster. The paused machine's saved time widens by 5% of its age, up to 15 s, and so seems to bear the wall clocks out after a shorter pause.
-With a pause of 7 s in a cluster of 140 s, items put in the first 2 s of service went up to 4.3 s early, in 4 of 4 runs. There was no time left to try a fix. `norIfThePauseIsShortAndAllOthersRebootInAnOlderCluster` is its expected failure.
+With a pause of 7 s in a cluster of 140 s, items put in the first 2 s of service went up to 4.3 s early, in 4 of 4 runs. The same let two rebooted machines with clocks 11 s ahead pass, beside one that had run on.
+A survivor that trusts the time it has kept is now judged by that, which is narrow (`ClockSurvey.orKept`). One whose process has restarted has only its saved time, so there the 5% remain; that is from reading, and has no test.
+`norIfThePauseIsShortAndAllOthersRebootInAnOlderCluster` fails without this.
 
 Two other fixes were rejected by reasoning:
 

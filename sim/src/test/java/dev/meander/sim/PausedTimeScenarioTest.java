@@ -14,7 +14,6 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,13 +130,13 @@ class PausedTimeScenarioTest {
         assertThat(early).as("gone early").isZero();
     }
 
-    /** The paused machine's saved time is by then so uncertain that it seems to bear the wall clocks out. */
+    /** The paused machine's saved time is by then so uncertain that the pause fits in. */
     @Test
     void norIfThePauseIsShortAndAllOthersRebootInAnOlderCluster() {
         int early = IntStream.range(0, 4)
                 .map(seed -> goneEarlyAfterAllOthersRestart(seed, 3, 2, 250, 9, 23))
                 .sum();
-        KnownIssue.shows("gone early", () -> assertThat(early).as("gone early").isZero());
+        assertThat(early).as("gone early").isZero();
     }
 
     private static int goneEarlyAfterAllOthersRestart(

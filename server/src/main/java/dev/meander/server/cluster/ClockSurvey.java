@@ -176,10 +176,12 @@ final class ClockSurvey {
         Map<Long, Bounds> steady = new HashMap<>(kept);
         steady.replaceAll(this::orCarried);
         Bounds byMost = most(steady, servers, nowNanos);
+        Map<Long, Bounds> survivors = new HashMap<>(savedTimes);
+        survivors.replaceAll((node, saved) -> orKept(node, saved.at(nowNanos)));
         Bounds time = leaps.without(
                 wall,
                 byMost == null ? most(carried, servers, nowNanos) : noLaterThanTold(byMost),
-                heard(savedTimes, servers, nowNanos),
+                heard(survivors, servers, nowNanos),
                 savedLeads.values(),
                 reachedByMost(servers));
         if (settled && time != null) {
@@ -195,6 +197,15 @@ final class ClockSurvey {
     private Bounds orCarried(long node, Bounds own) {
         Bounds saved = carried.get(node);
         return saved != null && own.width() > WallClock.TOLERANCE_MILLIS && Leaps.agree(own, saved) ? saved : own;
+    }
+
+    /**
+     * A saved time widens with its age, until a pause of its machine fits in. Deadlines are counted from the time that the
+     * server has kept, so that must bear the wall clocks out.
+     */
+    private Bounds orKept(long node, Bounds saved) {
+        Bounds own = trusting.contains(node) ? kept.get(node) : null;
+        return own != null && own.at(saved.nanos()).width() < saved.width() ? own : saved;
     }
 
     /**
