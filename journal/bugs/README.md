@@ -186,6 +186,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` let the ground answer before it had the homes' pending writes](recover-releases-ground-too-soon.md)
 - [`recover` ran out of memory on long ids, while it held every home](recover-runs-out-of-memory.md)
 - [`recover` stops at a range that loses its majority just after the first survey](recover-stops-amid-a-move.md)
+- [`recover` stops if it must search a server that has just restarted](recover-stops-at-a-restarted-server.md)
 - [`recover` held every home, and then stopped at ground that had no room](recover-stops-at-ground-without-room.md)
 - [`recover` brought back items that a sound copy had as deleted](recover-undeletes-beside-a-sound-copy.md)
 - [`recover` brought back a dropped layer, and a restore that had ended](recover-undoes-a-finished-drop.md)
