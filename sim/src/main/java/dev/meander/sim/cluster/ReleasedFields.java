@@ -5,7 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.io.Resources;
-import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.GenericDescriptor;
 import dev.meander.server.range.Commands;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.LogEntry;
@@ -19,7 +20,7 @@ import java.util.List;
  * refuses a request that has one, and halts at a logged command that does.
  */
 public final class ReleasedFields {
-    /** Each line of the file is a message's name and the numbers of its fields. */
+    /** Each line of the file is the name of a message or an enum, and the numbers of its fields or values. */
     private static final ImmutableSetMultimap<String, String> KNOWN = read();
 
     private ReleasedFields() {}
@@ -28,7 +29,7 @@ public final class ReleasedFields {
         ImmutableSetMultimap.Builder<String, String> known = ImmutableSetMultimap.builder();
         try {
             for (String line :
-                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.3.0.txt"), UTF_8)) {
+                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.4.0.txt"), UTF_8)) {
                 List<String> words = Splitter.on(' ').splitToList(line);
                 known.putAll("meander." + words.getFirst(), words.subList(1, words.size()));
             }
@@ -52,16 +53,22 @@ public final class ReleasedFields {
             walk(Commands.of(entry), true);
         }
         message.getAllFields().forEach((field, value) -> {
-            if (mustBeKnown
-                    && !KNOWN.containsEntry(
-                            field.getContainingType().getFullName(), String.valueOf(field.getNumber()))) {
-                throw new Violation("upgrade", "the last release would not understand " + field.getFullName());
+            if (mustBeKnown) {
+                requireKnown(field.getContainingType(), field.getNumber(), field);
             }
-            if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-                for (Object nested : value instanceof List<?> list ? list : List.of(value)) {
-                    walk((com.google.protobuf.Message) nested, mustBeKnown);
+            for (Object each : value instanceof List<?> list ? list : List.of(value)) {
+                if (each instanceof com.google.protobuf.Message nested) {
+                    walk(nested, mustBeKnown);
+                } else if (mustBeKnown && each instanceof EnumValueDescriptor constant) {
+                    requireKnown(constant.getType(), constant.getNumber(), constant);
                 }
             }
         });
+    }
+
+    private static void requireKnown(GenericDescriptor type, int number, GenericDescriptor member) {
+        if (!KNOWN.containsEntry(type.getFullName(), String.valueOf(number))) {
+            throw new Violation("upgrade", "the last release would not understand " + member.getFullName());
+        }
     }
 }
