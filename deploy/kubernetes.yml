@@ -31,7 +31,8 @@ spec:
     metadata: {labels: {app: meander-server}}
     spec:
       terminationGracePeriodSeconds: 20
-      securityContext: {fsGroup: 10001}
+      # By default every mount would open each file of the volume to that group again.
+      securityContext: {fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

@@ -3,7 +3,9 @@ package dev.meander.launch;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Sets;
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,10 +79,12 @@ final class ClusterFile {
      * fails halfway, so that no process that was started is forgotten.
      */
     static synchronized void update(Path dir, Consumer<ClusterFile> change) {
-        try (FileChannel lock =
-                FileChannel.open(Durable.createDirectories(dir).resolve("cluster.lock"), CREATE, WRITE)) {
+        try (FileChannel lock = OwnerOnly.open(Durable.createDirectories(dir).resolve("cluster.lock"), CREATE, WRITE)) {
             lock.lock();
             ClusterFile file = Files.exists(dir.resolve(NAME)) ? read(dir) : new ClusterFile();
+            Set<String> ours = Sets.newHashSet(NAME, NAME + ".tmp", "cluster.lock", "logs");
+            ours.addAll(file.names());
+            OwnerOnly.restrict(dir, ours::contains);
             try {
                 change.accept(file);
             } finally {

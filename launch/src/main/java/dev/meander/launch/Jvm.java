@@ -6,14 +6,15 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.sun.management.OperatingSystemMXBean;
+import dev.meander.files.OwnerOnly;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +59,9 @@ final class Jvm {
                     .splitToList(System.getenv().getOrDefault("MEANDER_SERVER_OPTS", "")));
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
             command.addAll(args);
-            Files.createDirectories(log.getParent());
+            OwnerOnly.createDirectories(log.getParent());
+            OwnerOnly.open(log, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+                    .close();
             return new ProcessBuilder(command)
                     .redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)

@@ -1,9 +1,11 @@
 package dev.meander.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import dev.meander.protocol.Link.Access;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -12,8 +14,6 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -66,7 +66,7 @@ public final class Credentials {
 
     /** The hosts are the names and addresses, besides loopback, under which HTTP and Redis clients reach gateways. */
     public static void create(Path dir, List<String> hosts) throws IOException {
-        Durable.createDirectories(dir, permissions("rwx------"));
+        Durable.createDirectories(dir);
         try (Stream<Path> present = Files.list(dir)) {
             if (present.findAny().isPresent()) {
                 throw new IOException(dir + " is not empty; credentials are never overwritten");
@@ -207,7 +207,7 @@ public final class Credentials {
     }
 
     private static Path createPrivate(Path folder) throws IOException {
-        Files.createDirectory(folder, permissions("rwx------"));
+        OwnerOnly.createDirectories(folder);
         Durable.entry(folder);
         return folder;
     }
@@ -221,11 +221,7 @@ public final class Credentials {
     }
 
     private static void writePrivate(Path file, String content) throws IOException {
-        Durable.write(Files.createFile(file, permissions("rw-------")), content.getBytes(UTF_8), WRITE);
+        Durable.write(file, content.getBytes(UTF_8), CREATE_NEW, WRITE);
         Durable.entry(file);
-    }
-
-    private static FileAttribute<?> permissions(String mode) {
-        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
     }
 }

@@ -15,9 +15,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
 
-/** Changes to files and folders that outlast a loss of power. A new name does so only once its folder is synced. */
+/**
+ * Changes to files and folders that outlast a loss of power. A new name does so only once its folder is synced. What is
+ * made here is {@linkplain OwnerOnly its owner's alone}.
+ */
 public final class Durable {
     public static final int BUFFER_BYTES = 128 << 10;
 
@@ -34,7 +36,7 @@ public final class Durable {
     }
 
     public static void write(Path path, Content content, OpenOption... options) throws IOException {
-        try (FileChannel file = FileChannel.open(path, options)) {
+        try (FileChannel file = OwnerOnly.open(path, options)) {
             // Unlike the channel, its stream writes everything.
             OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
             content.writeTo(out);
@@ -81,12 +83,12 @@ public final class Durable {
      * Makes the folder and those above it, and syncs each into its parent: also one that was there, since its maker may
      * have been killed first. Gives its real path.
      */
-    public static Path createDirectories(Path dir, FileAttribute<?>... attributes) throws IOException {
+    public static Path createDirectories(Path dir) throws IOException {
         int missing = 0;
         for (Path level = dir.toAbsolutePath(); level != null && Files.notExists(level); level = level.getParent()) {
             missing++;
         }
-        Path real = Files.createDirectories(dir, attributes).toRealPath();
+        Path real = OwnerOnly.createDirectories(dir).toRealPath();
         for (Path parent = real.getParent(); parent != null; parent = parent.getParent(), missing--) {
             try {
                 directory(parent);

@@ -1,2 +1,2 @@
-/** Writing files so that they outlast a loss of power, for every module that has any. */
+/** Writing files that outlast a loss of power, and that only their owner can read. */
 package dev.meander.files;

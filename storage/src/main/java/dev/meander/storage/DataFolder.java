@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,6 +26,10 @@ final class DataFolder implements AutoCloseable {
     static final String RUNS = "runs";
     static final String SET_ASIDE = "set-aside-";
 
+    /** What a server keeps in its folder. */
+    private static final Pattern ENTRIES =
+            Pattern.compile("(?:data|joined)(?:\\.tmp)?|lock|ballast|" + SET_ASIDE + "[0-9]+");
+
     private static final String FORMAT = "format";
     private static final Pattern FORMAT_LINE = Pattern.compile("meander data format ([0-9]{1,9}) .*\n");
 
@@ -41,12 +46,13 @@ final class DataFolder implements AutoCloseable {
 
     static DataFolder lock(Path given) throws IOException {
         Path dir = Durable.createDirectories(given);
+        OwnerOnly.restrict(dir, ENTRIES.asMatchPredicate());
         String inUse = "the data folder " + given + " is in use by another server";
         if (!LOCKED_HERE.add(dir)) {
             throw new IOException(inUse);
         }
         try {
-            FileChannel lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE);
+            FileChannel lock = OwnerOnly.open(dir.resolve("lock"), CREATE, WRITE);
             if (lock.tryLock() == null) {
                 lock.close();
                 throw new IOException(inUse);
@@ -98,8 +104,8 @@ final class DataFolder implements AutoCloseable {
     private void create(Segments.Medium medium) throws IOException {
         Path unfinished = dir.resolve("data.tmp");
         deleteIfPresent(unfinished);
-        Files.createDirectories(unfinished.resolve(LOG));
-        Files.createDirectories(unfinished.resolve(RUNS));
+        OwnerOnly.createDirectories(unfinished.resolve(LOG));
+        OwnerOnly.createDirectories(unfinished.resolve(RUNS));
         new Segments(unfinished.resolve(LOG), medium, 0).extendTo(0);
         Manifest.create(unfinished, new Manifest.Contents(Commit.FIRST, new TreeMap<>(), false));
         writeFormat(unfinished);

@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Maps;
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import dev.meander.storage.ManifestFile.Frame;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class Manifest {
 
     /** Makes the manifest of a folder that has none yet, or only part of one. */
     static void create(Path data, Contents contents) throws IOException {
-        Files.createDirectories(data.resolve(FOLDER));
+        OwnerOnly.createDirectories(data.resolve(FOLDER));
         new Manifest(data, contents).write(contents.commit, Map.of());
     }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.io.ByteArrayOutputStream;
@@ -61,7 +62,7 @@ final class RunWriter implements AutoCloseable {
         this.id = id;
         this.out = buffer.clear();
         this.path = path;
-        this.file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+        this.file = OwnerOnly.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
     }
 
     static ByteBuffer newBuffer() {

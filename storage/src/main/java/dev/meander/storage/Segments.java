@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -207,7 +208,7 @@ final class Segments implements AutoCloseable {
         }
         Path unfinished = dir.resolve("next.tmp");
         try {
-            try (FileChannel file = FileChannel.open(unfinished, CREATE, WRITE)) {
+            try (FileChannel file = OwnerOnly.open(unfinished, CREATE, WRITE)) {
                 ByteBuffer blanks = Sector.blanks(BLANK_SECTORS_PER_WRITE);
                 while (file.position() < segmentBytes()) {
                     int from = (int) (file.position() % Sector.BYTES);

@@ -4,7 +4,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.meander.files.OwnerOnly;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -99,14 +102,18 @@ final class Space {
         if (free < BALLAST_STEP_BYTES) {
             Files.deleteIfExists(ballast);
         } else if (size > wanted + 2 * BALLAST_STEP_BYTES) {
-            try (FileChannel file = FileChannel.open(ballast, CREATE, WRITE)) {
+            try (FileChannel file = OwnerOnly.open(ballast, CREATE, WRITE)) {
                 file.truncate(size - BALLAST_STEP_BYTES);
             }
         } else if (free > 2 * reserveBytes && size < wanted) {
             // Random, because some file systems store zeros in no space.
             byte[] step = new byte[BALLAST_STEP_BYTES];
             new SplittableRandom().nextBytes(step);
-            unlessFull(() -> Files.write(ballast, step, CREATE, APPEND));
+            unlessFull(() -> {
+                try (OutputStream out = Channels.newOutputStream(OwnerOnly.open(ballast, CREATE, APPEND))) {
+                    out.write(step);
+                }
+            });
         }
     }
 

@@ -205,7 +205,7 @@ final class WatchedFileSystem extends FileSystemProvider {
 
     @Override
     public <V extends FileAttributeView> V getFileAttributeView(Path path, Class<V> type, LinkOption... options) {
-        throw new UnsupportedOperationException();
+        return Files.getFileAttributeView(unwrap(path), type, options);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -12,20 +13,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Writes a file so that a failure or a power cut leaves either the previous one or all of the new one. */
 public final class WholeFile {
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final FileAttribute<?> OWNER_ONLY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    /** So many of a name's code points fit in 255 bytes, with the ending of a partial file. */
+    private static final int MAX_STEM = 56;
 
     /** Writes a file's bytes, and leaves the stream open. */
     public interface Content {
@@ -34,16 +35,20 @@ public final class WholeFile {
 
     private WholeFile() {}
 
-    /** A file that is replaced keeps its mode and group, and a symbolic link to it stays a link. */
+    /**
+     * The file is its owner's alone, unless it replaces one that was shared with a group and nobody else: that one's
+     * mode and group are kept. A symbolic link to the file stays a link.
+     */
     public static void write(Path file, Content content) throws IOException {
         boolean replaces = Files.exists(file);
         Path target = replaces ? file.toRealPath() : file.toAbsolutePath();
+        int[] stem =
+                target.getFileName().toString().codePoints().limit(MAX_STEM).toArray();
         // A pid would not do: in containers that share a volume, every command has the same.
-        Path partial = Path.of(target + "." + Long.toUnsignedString(RANDOM.nextLong()) + ".partial");
+        Path partial = target.resolveSibling(
+                new String(stem, 0, stem.length) + "." + Long.toUnsignedString(RANDOM.nextLong()) + ".partial");
         partial.toFile().deleteOnExit();
-        try (FileChannel out = replaces
-                ? FileChannel.open(partial, Set.of(CREATE_NEW, WRITE), OWNER_ONLY)
-                : FileChannel.open(partial, CREATE_NEW, WRITE)) {
+        try (FileChannel out = OwnerOnly.open(partial, CREATE_NEW, WRITE)) {
             if (replaces) {
                 copyAccess(target, partial);
             }
@@ -59,6 +64,9 @@ public final class WholeFile {
     private static void copyAccess(Path from, Path to) throws IOException {
         PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
         Set<PosixFilePermission> mode = new HashSet<>(old.permissions());
+        if (!Collections.disjoint(mode, PosixFilePermissions.fromString("------rwx"))) {
+            return;
+        }
         try {
             Files.getFileAttributeView(to, PosixFileAttributeView.class).setGroup(old.group());
         } catch (FileSystemException notOurGroup) {

@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two writers of one file that have one pid, as commands in containers do. The second runs amid the first. */
 class WholeFileTest {
     @TempDir
     Path dir;
 
+    /** Two writers of one file may have one pid, as commands in containers do. The second runs amid the first. */
     @Test
     void eachPublishesItsOwnBytes() throws IOException {
         Path file = dir.resolve("out.csv");
@@ -26,6 +30,24 @@ class WholeFileTest {
 
         assertThat(file).hasContent("first");
         assertThat(dir.toFile().list()).containsExactly("out.csv");
+    }
+
+    @Test
+    void aNameMayBeAsLongAsTheDiskAllows() throws IOException {
+        Path file = dir.resolve("x".repeat(251) + ".csv");
+        WholeFile.write(file, out -> out.write('a'));
+        assertThat(file).hasContent("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({",rw-------", "rw-r--r--,rw-------", "rw-rw-r--,rw-------", "rw-r-----,rw-r-----"})
+    void nobodyButItsOwnerAndAChosenGroupCanReadIt(@Nullable String before, String after) throws IOException {
+        Path file = dir.resolve("out.csv");
+        if (before != null) {
+            Files.setPosixFilePermissions(Files.createFile(file), PosixFilePermissions.fromString(before));
+        }
+        WholeFile.write(file, out -> out.write('a'));
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString(after));
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Retry;
@@ -90,9 +91,10 @@ public final class Backup {
             }
             long items = layers.values().stream().mapToLong(Long::longValue).sum();
             begun(servers);
-            Durable.createDirectories(dir);
+            OwnerOnly.restrict(
+                    Durable.createDirectories(dir), file -> Share.owning(file).isPresent());
             Path lockFile = dir.resolve(share.lockFile());
-            try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+            try (FileChannel lock = OwnerOnly.open(lockFile, CREATE, WRITE)) {
                 if (lock.tryLock() == null) {
                     throw new IllegalArgumentException("another process is writing this backup in " + dir);
                 }
