@@ -96,6 +96,13 @@
       <version>5.14.5</version>
       <scope>test</scope>
     </dependency>
+    <!-- testkit/test and sim/mutate run tests without Maven. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>1.14.5</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>

@@ -30,13 +30,6 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
-    <!-- ./mutate runs tests without Maven. -->
-    <dependency>
-      <groupId>org.junit.platform</groupId>
-      <artifactId>junit-platform-console</artifactId>
-      <version>1.14.5</version>
-      <scope>test</scope>
-    </dependency>
     <dependency>
       <groupId>dev.meander</groupId>
       <artifactId>meander-gateway</artifactId>
