@@ -87,6 +87,7 @@
               <finalName>meander-${project.version}</finalName>
               <attach>false</attach>
               <descriptors>
+                <descriptor>src/main/assembly/rocksdb.xml</descriptor>
                 <descriptor>src/main/assembly/release.xml</descriptor>
               </descriptors>
             </configuration>

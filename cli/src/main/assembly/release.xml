@@ -9,6 +9,11 @@
       <source>../meander</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>target/meander-${project.version}-rocksdb.jar</source>
+      <outputDirectory>lib</outputDirectory>
+      <destName>rocksdbjni.jar</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -19,6 +24,21 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <useTransitiveFiltering>true</useTransitiveFiltering>
+      <excludes>
+        <exclude>org.rocksdb:rocksdbjni</exclude>
+        <exclude>redis.clients:jedis</exclude>
+        <exclude>org.postgresql:postgresql</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- The drivers of the stores that `meander bench peers` compares with. No other command has them on its path. -->
+    <dependencySet>
+      <outputDirectory>lib/bench</outputDirectory>
+      <useTransitiveFiltering>true</useTransitiveFiltering>
+      <includes>
+        <include>redis.clients:jedis</include>
+        <include>org.postgresql:postgresql</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -58,9 +58,14 @@ final class FormatOneCatalog {
 
     /** Unpacks it where the release that wrote the folder did, and unlinks it, so that no kill leaves it behind. */
     private static void loadLibrary(Path serverDir) throws IOException {
+        String library = Environment.getJniLibraryFileName("rocksdb");
+        if (RocksDB.class.getResource("/" + library) == null) {
+            throw new IOException("migrating a folder of 0.2.0 or earlier needs " + library + ", which this release"
+                    + " lacks; replace lib/rocksdbjni.jar with org.rocksdb:rocksdbjni from Maven Central");
+        }
         NativeLibraryLoader.getInstance().loadLibrary(serverDir.toString());
         RocksDB.loadLibrary();
-        Files.deleteIfExists(serverDir.resolve(Environment.getJniLibraryFileName("rocksdb")));
+        Files.deleteIfExists(serverDir.resolve(library));
     }
 
     private static SortedMap<Long, byte[]> scan(RocksDB db, byte prefix) throws RocksDBException {
