@@ -14,7 +14,7 @@ import dev.meander.client.Write;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
-import dev.meander.protocol.Filter;
+import dev.meander.protocol.FieldValues;
 import dev.meander.protocol.ItemName;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,7 +97,7 @@ final class ItemCommands {
         @Option(
                 names = {"-f", "--field"},
                 paramLabel = "NAME=VALUE",
-                description = "A number, true, false or else a text; may be repeated.")
+                description = "A number, true, false or else a text, which may be in double quotes; may be repeated.")
         private Map<String, String> texts = new LinkedHashMap<>();
 
         @Option(names = "--ttl", paramLabel = "SECONDS", description = "Delete the item so much later.")
@@ -106,7 +106,7 @@ final class ItemCommands {
         /** Adds the value, fields and time to live that were given, and sends the write. */
         final int save(Write bare, @Nullable String text, List<String> removed) throws IOException {
             byte[] value = value(text);
-            Map<String, @Nullable Object> fields = new HashMap<>(Maps.transformValues(texts, Filter::valueOf));
+            Map<String, @Nullable Object> fields = new HashMap<>(Maps.transformValues(texts, Save::fieldValue));
             for (String name : removed) {
                 checkArgument(fields.put(name, null) == null, "the field %s is both set and removed", name);
             }
@@ -118,6 +118,11 @@ final class ItemCommands {
                 terminal().print("Saved " + name() + " as version " + outcome.version() + ".");
             }
             return Exit.OK;
+        }
+
+        private static Object fieldValue(String text) {
+            String quoted = FieldValues.unquoted(text);
+            return quoted != null ? quoted : FieldValues.guess(text);
         }
 
         private byte @Nullable [] value(@Nullable String text) throws IOException {

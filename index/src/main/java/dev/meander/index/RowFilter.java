@@ -8,11 +8,11 @@ import java.util.List;
 /** A {@link Filter} made ready for blocks. It decides by their {@link Sketches}, and reads only the rows that those leave in doubt. */
 final class RowFilter {
     private final Filter filter;
-    private final List<Condition> conditions = new ArrayList<>(2);
+    private final List<Comparison> comparisons = new ArrayList<>(2);
 
     RowFilter(Filter filter) {
         this.filter = filter;
-        filter.allPass((operator, entry, at) -> conditions.add(new Condition(operator, entry, at)));
+        filter.forEach((operator, entry, at, last) -> comparisons.add(new Comparison(operator, entry, at, last)));
     }
 
     /** Those of the candidate rows that match. */
@@ -22,18 +22,29 @@ final class RowFilter {
             return 0;
         }
         long rows = candidates;
-        long doubtful = conditions.isEmpty() ? candidates : 0;
-        for (int i = 0; i < conditions.size() && rows != 0; i++) {
-            Condition condition = conditions.get(i);
-            rows &= condition.mayHold(block, attributes, rows);
-            doubtful |= condition.doubtful;
+        long doubtful = comparisons.isEmpty() ? candidates : 0;
+        // Of the clause so far: the rows that may meet it, and those that surely do.
+        long possible = 0;
+        long sure = 0;
+        for (int i = 0; i < comparisons.size() && rows != 0; i++) {
+            Comparison comparison = comparisons.get(i);
+            long meeting = comparison.mayHold(block, attributes, rows);
+            possible |= meeting;
+            sure |= meeting & ~comparison.doubtful;
+            if (comparison.endsClause) {
+                rows &= possible;
+                doubtful |= possible & ~sure;
+                possible = 0;
+                sure = 0;
+            }
         }
         return (rows & ~doubtful) | AttributeColumn.select(attributes, block.size, rows & doubtful, filter);
     }
 
-    private final class Condition {
+    private final class Comparison {
         final Filter.Operator operator;
         final int at;
+        final boolean endsClause;
         final long[] name;
         final int code;
         final boolean number;
@@ -42,7 +53,8 @@ final class RowFilter {
         /** Of the last block: the rows on which {@link #mayHold} was not sure. */
         long doubtful;
 
-        Condition(Filter.Operator operator, byte[] entry, int at) {
+        Comparison(Filter.Operator operator, byte[] entry, int at, boolean endsClause) {
+            this.endsClause = endsClause;
             this.operator = operator;
             this.at = at;
             this.name = Sketches.name(entry, at);
@@ -59,9 +71,13 @@ final class RowFilter {
                 return doubtful;
             }
             long comparable = candidates & sketch[column + (number ? Sketches.NUMBERS : Sketches.OTHERS)];
+            long sure = when(Double.NaN, sketch[column + (number ? Sketches.OTHERS : Sketches.NUMBERS)]);
+            if (comparable == 0) {
+                doubtful = 0;
+                return sure;
+            }
             long tied = comparable & Sketches.equal(sketch, column, code);
             long known = tied & sketch[column + Sketches.EXACT];
-            long sure = when(Double.NaN, sketch[column + (number ? Sketches.OTHERS : Sketches.NUMBERS)]);
             if (number) {
                 long above = comparable & Sketches.above(sketch, column, code);
                 sure |= when(1, above) | when(-1, comparable & ~above & ~tied) | (exact ? when(0, known) : 0);
@@ -83,7 +99,7 @@ final class RowFilter {
             return sure | doubtful;
         }
 
-        /** These rows, if the condition holds for a value that differs so from its own. */
+        /** These rows, if the comparison holds for a value that differs so from its own. */
         private long when(double difference, long rows) {
             return operator.holds(difference) ? rows : 0;
         }

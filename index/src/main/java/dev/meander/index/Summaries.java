@@ -69,7 +69,7 @@ final class Summaries {
         if (summary == null) {
             return filter.isEmpty();
         }
-        return claimsAll(summary) || filter.allPass((operator, entry, at) -> mayHold(summary, operator, entry, at));
+        return claimsAll(summary) || filter.passes((operator, entry, at) -> mayHold(summary, operator, entry, at));
     }
 
     private static boolean mayHold(long[] summary, Filter.Operator operator, byte[] entry, int entryAt) {
@@ -85,8 +85,11 @@ final class Summaries {
                 default -> others != 0;
             };
         }
-        double least = least(summary, at) - Attributes.number(entry, entryAt);
-        double greatest = greatest(summary, at) - Attributes.number(entry, entryAt);
+        double number = Attributes.number(entry, entryAt);
+        // From 2^53 on several whole numbers round to one double, so a bound that equals it may lie on either side.
+        boolean rounded = Math.abs(number) >= 0x1p53;
+        double least = least(summary, at) - (rounded ? Math.nextUp(number) : number);
+        double greatest = greatest(summary, at) - (rounded ? Math.nextDown(number) : number);
         return switch (operator) {
             case EQUAL -> least <= 0 && greatest >= 0;
             case NOT_EQUAL -> others != 0 || least != 0 || greatest != 0;

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,8 +20,34 @@ class RowFilterTest {
 
     private final Random random = new Random(1);
     private final List<Object> values = new ArrayList<>(List.of(
-            0.0, 1e-30, -1e-30, 30.0, 30.001, 29.999, -30.0, -30.001, 2048.0, 2049.0, 65504.0, 65520.0, 1e300, -1e300,
-            1e9, 1e9 + 1, true, false, "", "free"));
+            0.0,
+            1e-30,
+            -1e-30,
+            30.0,
+            30.001,
+            29.999,
+            -30.0,
+            -30.001,
+            2048.0,
+            2049.0,
+            65504.0,
+            65520.0,
+            1e300,
+            -1e300,
+            1e9,
+            1e9 + 1,
+            true,
+            false,
+            "",
+            "free",
+            "30.0",
+            "true",
+            1L << 53,
+            (1L << 53) + 1,
+            -(1L << 53) - 1,
+            Long.MAX_VALUE,
+            Long.MAX_VALUE - 1,
+            0x1p63));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 30})
@@ -33,7 +60,7 @@ class RowFilterTest {
             change(block, names);
             Filter filter = Filter.ALL;
             for (int i = random.nextInt(2); i < 2; i++) {
-                filter = filter.and(name(names), pick(OPERATORS), pick(values));
+                filter = withCondition(filter, names);
             }
             long candidates = RowSets.first(block.size) & (random.nextBoolean() ? -1 : random.nextLong());
             long expected = 0;
@@ -47,6 +74,32 @@ class RowFilterTest {
             matched += Long.bitCount(expected);
         }
         assertThat(matched).isGreaterThan(1000);
+    }
+
+    @Test
+    void aSummaryNeverRulesOutARowThatMatches() {
+        int skipped = 0;
+        for (int step = 0; step < 100_000; step++) {
+            Filter filter = withCondition(Filter.ALL, 1);
+            long[] summary = null;
+            boolean matches = false;
+            for (int rows = random.nextInt(1, 3); rows > 0; rows--) {
+                byte[] attributes = Attributes.of(Map.of(name(1), pick(values)), false);
+                summary = Summaries.with(summary, attributes, 0, attributes.length);
+                matches |= filter.matches(attributes, 0, attributes.length);
+            }
+            if (!Summaries.mayMatch(summary, filter)) {
+                assertThat(matches).as("%s", filter).isFalse();
+                skipped++;
+            }
+        }
+        assertThat(skipped).isGreaterThan(10_000);
+    }
+
+    private Filter withCondition(Filter filter, int names) {
+        return random.nextBoolean()
+                ? filter.and(name(names), pick(OPERATORS), pick(values))
+                : filter.and(name(names) + pick(OPERATORS) + pick(values));
     }
 
     private void change(Block block, int names) {

@@ -46,6 +46,9 @@ public final class Attributes {
 
     private static final int DOUBLE = 4;
 
+    /** For each number whose {@link FieldValues form} is a long. Release 0.4.0 has stored such numbers as doubles. */
+    private static final int LONG = 5;
+
     /** Plus the text's length. */
     private static final int TEXT = 32;
 
@@ -53,6 +56,8 @@ public final class Attributes {
             MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle DOUBLES =
             MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Attributes() {}
 
@@ -73,7 +78,7 @@ public final class Attributes {
         return bytes;
     }
 
-    /** Numbers come as {@link Double}s. */
+    /** Each number comes in its one {@link FieldValues form}. */
     public static Map<String, Object> fields(byte[] bytes, int from, int to) {
         if (from == to) {
             return Map.of();
@@ -159,18 +164,22 @@ public final class Attributes {
     /** Where the following entry starts. */
     public static int next(byte[] bytes, int at) {
         int tag = tag(bytes, at);
-        return valueAt(bytes, at) + (tag >= TEXT ? tag - TEXT : tag == SHORT ? 2 : tag == DOUBLE ? 8 : 0);
+        return valueAt(bytes, at)
+                + (tag >= TEXT ? tag - TEXT : tag == SHORT ? 2 : tag == DOUBLE || tag == LONG ? 8 : 0);
     }
 
     public static boolean isNumber(byte[] bytes, int at) {
         int tag = tag(bytes, at);
-        return tag == SHORT || tag == DOUBLE;
+        return tag == SHORT || tag == DOUBLE || tag == LONG;
     }
 
+    /** The nearest double, which keeps the order of numbers, but may be the same for several longs. */
     public static double number(byte[] bytes, int at) {
-        return tag(bytes, at) == SHORT
-                ? (short) SHORTS.get(bytes, valueAt(bytes, at))
-                : (double) DOUBLES.get(bytes, valueAt(bytes, at));
+        return switch (tag(bytes, at)) {
+            case SHORT -> (short) SHORTS.get(bytes, valueAt(bytes, at));
+            case LONG -> (double) (long) LONGS.get(bytes, valueAt(bytes, at));
+            default -> (double) DOUBLES.get(bytes, valueAt(bytes, at));
+        };
     }
 
     public static int nameHash(byte[] bytes, int at) {
@@ -203,6 +212,7 @@ public final class Attributes {
         int tag = tag(bytes, at);
         boolean sound = switch (tag) {
             case FALSE, TRUE, SHORT -> true;
+            case LONG -> FieldValues.of(whole(bytes, at)) instanceof Long;
             case REMOVED -> patch;
             case DOUBLE -> Double.isFinite(number(bytes, at));
             default ->
@@ -222,7 +232,10 @@ public final class Attributes {
         if (tag >= TEXT) {
             return new String(bytes, valueAt(bytes, at), tag - TEXT, UTF_8);
         }
-        return isNumber(bytes, at) ? (Object) number(bytes, at) : (Object) (tag == TRUE);
+        if (tag == LONG) {
+            return whole(bytes, at);
+        }
+        return isNumber(bytes, at) ? FieldValues.of(number(bytes, at)) : (Object) (tag == TRUE);
     }
 
     static boolean haveSameName(byte[] one, int at, byte[] other, int otherAt) {
@@ -238,9 +251,7 @@ public final class Attributes {
     /** The sign of the first value less the second: texts go by their bytes, and false is before true. NaN if their types differ. */
     static double compareValues(byte[] one, int at, byte[] other, int otherAt) {
         if (isNumber(one, at) || isNumber(other, otherAt)) {
-            return isNumber(one, at) && isNumber(other, otherAt)
-                    ? number(one, at) - number(other, otherAt)
-                    : Double.NaN;
+            return isNumber(one, at) && isNumber(other, otherAt) ? compareNumbers(one, at, other, otherAt) : Double.NaN;
         }
         int tag = tag(one, at);
         int otherTag = tag(other, otherAt);
@@ -249,6 +260,27 @@ public final class Attributes {
         }
         return Arrays.compareUnsigned(
                 one, valueAt(one, at), next(one, at), other, valueAt(other, otherAt), next(other, otherAt));
+    }
+
+    private static double compareNumbers(byte[] one, int at, byte[] other, int otherAt) {
+        double number = number(one, at);
+        double difference = number - number(other, otherAt);
+        if (difference != 0 || !(isLong(one, at) || isLong(other, otherAt))) {
+            return difference;
+        }
+        // They round to the same whole number, and a double is that number. Only 2^63 is beyond all longs.
+        if (number == 0x1p63 && isLong(one, at) != isLong(other, otherAt)) {
+            return isLong(one, at) ? -1 : 1;
+        }
+        return Long.compare(whole(one, at), whole(other, otherAt));
+    }
+
+    static boolean isLong(byte[] bytes, int at) {
+        return tag(bytes, at) == LONG;
+    }
+
+    private static long whole(byte[] bytes, int at) {
+        return isLong(bytes, at) ? (long) LONGS.get(bytes, valueAt(bytes, at)) : (long) number(bytes, at);
     }
 
     /** Returns the tag. */
@@ -260,7 +292,12 @@ public final class Attributes {
             return truth ? TRUE : FALSE;
         }
         if (value instanceof Number given) {
-            double number = given.doubleValue();
+            Number held = FieldValues.of(given);
+            if (held instanceof Long whole) {
+                LONGS.set(into, at, (long) whole);
+                return LONG;
+            }
+            double number = held.doubleValue();
             if (!Double.isFinite(number)) {
                 throw new IllegalArgumentException("field " + name + " must be a finite number, not " + number);
             }

@@ -343,7 +343,7 @@ public final class Calls {
                     .build();
             introduced |= cluster != 0;
             if (open) {
-                link.send(message);
+                link.send(OldFields.request(link, message));
             } else {
                 unsent.add(copyOf(message));
             }
@@ -362,7 +362,7 @@ public final class Calls {
         @Override
         public void opened(Link link) {
             open = true;
-            unsent.forEach(link::send);
+            unsent.forEach(message -> link.send(OldFields.request(link, message)));
             unsent.clear();
         }
 

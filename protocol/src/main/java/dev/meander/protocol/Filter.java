@@ -1,31 +1,33 @@
 package dev.meander.protocol;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.StringJoiner;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
- * Conditions on an item's fields, all of which must hold. An item without the field meets no condition on it, and a value
- * of another type meets only {@code !=}. Immutable. Each condition is laid out as its operator (1 byte) and an entry of
+ * Conditions on an item's fields, all of which must hold. Immutable.
+ *
+ * <p>A filter is a conjunction of <em>clauses</em>, and a clause holds if any of its <em>comparisons</em> does. A comparison
+ * has a value of one type. An item without the field meets no comparison on it, and a field of another type meets only
+ * {@code !=}. Each comparison is laid out as its operator (1 byte, with a flag if its clause goes on) and an entry of
  * {@link Attributes}.
  */
 public final class Filter {
     public static final int MAX_CONDITIONS = 32;
 
     /** Has no conditions, so every item matches. */
-    public static final Filter ALL = new Filter(new byte[0]);
+    public static final Filter ALL = new Filter(new byte[0], 0);
 
     /** Matches every item that has a field or a deadline. It is one byte, and takes no further condition. */
-    public static final Filter ANY_ATTRIBUTE = new Filter(new byte[] {-1});
+    public static final Filter ANY_ATTRIBUTE = new Filter(new byte[] {-1}, 0);
 
-    private static final Pattern CONDITION = Pattern.compile("([^=!<>]*)(<=|>=|!=|=|<|>)(.*)", Pattern.DOTALL);
+    /** A condition's text has at most two readings. */
+    private static final int MAX_COMPARISONS = 2 * MAX_CONDITIONS;
 
-    /** Leading zeros make a text, such as a postcode. */
-    private static final Pattern NUMBER =
-            Pattern.compile("[-+]?((0|[1-9][0-9]*+)(\\.[0-9]*+)?|\\.[0-9]++)([eE][-+]?[0-9]++)?");
+    /** In an operator's byte: the next comparison is of the same clause. */
+    private static final int OR_NEXT = 0x40;
 
     /** The order is that of the wire. */
     public enum Operator {
@@ -44,6 +46,15 @@ public final class Filter {
             this.symbol = symbol;
         }
 
+        static Operator of(String symbol) {
+            for (Operator operator : ALL) {
+                if (operator.symbol.equals(symbol)) {
+                    return operator;
+                }
+            }
+            throw new IllegalArgumentException("an operator is one of = != < <= > >=, not " + symbol);
+        }
+
         /** Takes the field's value less the condition's, or anything of the same sign; NaN if their types differ. */
         public boolean holds(double difference) {
             return switch (this) {
@@ -57,15 +68,24 @@ public final class Filter {
         }
     }
 
-    /** A test of one condition, whose field and value are the entry at this offset. */
+    /** A test of one comparison, whose field and value are the entry at this offset. */
     public interface Test {
         boolean passes(Operator operator, byte[] entry, int at);
     }
 
+    /** Is given a comparison as a {@link Test} is, and whether it is the last of its clause. */
+    public interface Visitor {
+        void visit(Operator operator, byte[] entry, int at, boolean last);
+    }
+
     private final byte[] bytes;
 
-    private Filter(byte[] bytes) {
+    /** How many have been added with {@code and}. */
+    private final int conditions;
+
+    private Filter(byte[] bytes, int conditions) {
         this.bytes = bytes;
+        this.conditions = conditions;
     }
 
     /** Throws {@link IllegalArgumentException} if it is malformed or too long. */
@@ -73,33 +93,34 @@ public final class Filter {
         return wire.isEmpty() ? ALL : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : checked(wire.toByteArray());
     }
 
-    /** A number, true or false if the text reads as one, and otherwise the text. */
-    public static Object valueOf(String text) {
-        if (text.equals("true") || text.equals("false")) {
-            return Boolean.valueOf(text);
-        }
-        return NUMBER.matcher(text).matches() ? (Object) Double.valueOf(text) : text;
-    }
-
-    /** With one more condition, such as {@code battery>30}. Throws as {@link Attributes#of} does. */
+    /**
+     * With one more condition, such as {@code battery>30}. Its right side is a text if it is in double quotes, and otherwise
+     * has the type of each item's field. Throws as {@link Attributes#of} does.
+     */
     public Filter and(String condition) {
-        Matcher parts = CONDITION.matcher(condition);
-        if (!parts.matches()) {
-            throw new IllegalArgumentException(
-                    "a condition is a field, one of = != < <= > >=, and a value, as in battery>30");
-        }
-        return and(parts.group(1), parts.group(2), valueOf(parts.group(3)));
+        ConditionText text = ConditionText.parse(condition);
+        return and(text.field(), text.operator(), text.readings());
     }
 
+    /** With a condition whose value has only its own type. */
     public Filter and(String field, String symbol, Object value) {
-        for (Operator operator : Operator.ALL) {
-            if (operator.symbol.equals(symbol)) {
-                @SuppressWarnings("EnumOrdinal")
-                byte[] code = {(byte) operator.ordinal()};
-                return checked(Bytes.concat(bytes, code, Attributes.entry(field, value)));
-            }
+        return and(field, Operator.of(symbol), List.of(value));
+    }
+
+    /** The readings differ in type, so that the one of the field's type decides: the others meet {@code !=}, and nothing else. */
+    @SuppressWarnings("EnumOrdinal")
+    private Filter and(String field, Operator operator, List<Object> readings) {
+        if (conditions == MAX_CONDITIONS) {
+            throw tooMany();
         }
-        throw new IllegalArgumentException("an operator is one of = != < <= > >=, not " + symbol);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.writeBytes(bytes);
+        for (int i = 0; i < readings.size(); i++) {
+            boolean orNext = operator != Operator.NOT_EQUAL && i + 1 < readings.size();
+            out.write(operator.ordinal() | (orNext ? OR_NEXT : 0));
+            out.writeBytes(Attributes.entry(field, readings.get(i)));
+        }
+        return new Filter(out.toByteArray(), conditions + 1);
     }
 
     public boolean isEmpty() {
@@ -116,57 +137,75 @@ public final class Filter {
 
     /** Whether the item with these {@link Attributes} meets every condition. */
     public boolean matches(byte[] attributes, int from, int to) {
-        for (int condition = 1; condition < bytes.length; condition = Attributes.next(bytes, condition) + 1) {
-            if (!holds(condition, attributes, from, to)) {
-                return false;
-            }
-        }
-        return from < to || isEmpty();
+        return passes((operator, entry, at) -> holds(at, attributes, from, to)) && (from < to || isEmpty());
     }
 
-    /** Likewise for the one condition that a {@link Test} is given this offset for. */
-    public boolean holds(int condition, byte[] attributes, int from, int to) {
+    /** Likewise for the one comparison that a {@link Test} is given this offset for. */
+    public boolean holds(int comparison, byte[] attributes, int from, int to) {
         int at = from;
-        while (at < to && !Attributes.haveSameName(bytes, condition, attributes, at)) {
+        while (at < to && !Attributes.haveSameName(bytes, comparison, attributes, at)) {
             at = Attributes.next(attributes, at);
         }
-        return at < to && operator(condition).holds(Attributes.compareValues(attributes, at, bytes, condition));
+        return at < to && operator(comparison).holds(Attributes.compareValues(attributes, at, bytes, comparison));
     }
 
-    public boolean allPass(Test test) {
-        for (int condition = 1; condition < bytes.length; condition = Attributes.next(bytes, condition) + 1) {
-            if (!test.passes(operator(condition), bytes, condition)) {
-                return false;
+    /** Whether each clause has a comparison that passes the test. */
+    public boolean passes(Test test) {
+        boolean met = false;
+        for (int at = 1; at < bytes.length; at = Attributes.next(bytes, at) + 1) {
+            met = met || test.passes(operator(at), bytes, at);
+            if (isLast(at)) {
+                if (!met) {
+                    return false;
+                }
+                met = false;
             }
         }
         return true;
     }
 
+    public void forEach(Visitor visitor) {
+        for (int at = 1; at < bytes.length; at = Attributes.next(bytes, at) + 1) {
+            visitor.visit(operator(at), bytes, at, isLast(at));
+        }
+    }
+
+    /** The conditions, with one reading of each. */
     @Override
     public String toString() {
         StringJoiner all = new StringJoiner(" and ");
-        allPass((operator, entry, at) -> {
-            all.add(Attributes.name(entry, at) + operator.symbol + Attributes.value(entry, at));
-            return true;
+        forEach((operator, entry, at, last) -> {
+            if (last) {
+                all.add(Attributes.name(entry, at) + operator.symbol + Attributes.value(entry, at));
+            }
         });
         return all.toString();
     }
 
-    private Operator operator(int condition) {
-        return Operator.ALL[bytes[condition - 1]];
+    private Operator operator(int comparison) {
+        return Operator.ALL[bytes[comparison - 1] & ~OR_NEXT];
+    }
+
+    private boolean isLast(int comparison) {
+        return (bytes[comparison - 1] & OR_NEXT) == 0;
     }
 
     private static Filter checked(byte[] bytes) {
         int count = 0;
         for (int at = 0; at < bytes.length; at = Attributes.next(bytes, at + 1)) {
-            if (++count > MAX_CONDITIONS) {
-                throw new TooLargeException("a call has at most " + MAX_CONDITIONS + " conditions");
-            }
-            if (bytes[at] < 0 || bytes[at] >= Operator.ALL.length) {
-                throw new IllegalArgumentException("malformed condition");
+            if (++count > MAX_COMPARISONS) {
+                throw tooMany();
             }
             Attributes.checkEntry(bytes, at + 1, false);
+            boolean dangling = (bytes[at] & OR_NEXT) != 0 && Attributes.next(bytes, at + 1) == bytes.length;
+            if (bytes[at] < 0 || (bytes[at] & ~OR_NEXT) >= Operator.ALL.length || dangling) {
+                throw new IllegalArgumentException("malformed condition");
+            }
         }
-        return new Filter(bytes);
+        return new Filter(bytes, 0);
+    }
+
+    private static TooLargeException tooMany() {
+        return new TooLargeException("a call has at most " + MAX_CONDITIONS + " conditions");
     }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +35,8 @@ class FieldsTest {
         assertThat(Attributes.of(Map.of("b", "é", "a", -2, "d", 0.5, "c", true), false))
                 .containsExactly(
                         1, 'a', 3, -2, -1, 1, 'b', 34, 0xC3, 0xA9, 1, 'c', 1, 1, 'd', 4, 0, 0, 0, 0, 0, 0, 0xE0, 0x3F);
+        assertThat(Attributes.of(Map.of("e", (1L << 56) + 2), false))
+                .containsExactly(1, 'e', 5, 2, 0, 0, 0, 0, 0, 0, 1);
     }
 
     @Test
@@ -48,6 +53,7 @@ class FieldsTest {
                     "state<g",
                     "state>f",
                     "state!=5",
+                    "state>5",
                     "ok=true",
                     "ok!=false",
                     "zip=01234",
@@ -58,7 +64,6 @@ class FieldsTest {
                     "battery>80",
                     "battery<full",
                     "battery!=80",
-                    "state>5",
                     "state<5",
                     "state=fre",
                     "ok=1",
@@ -71,6 +76,146 @@ class FieldsTest {
                 .noneMatch(FieldsTest::holds);
         assertThat(Filter.ALL.and("battery>30").and("state=taken").matches(BYTES, 0, BYTES.length))
                 .isFalse();
+    }
+
+    @Test
+    void anUnquotedValueHasTheTypeOfTheField() {
+        for (Object user : List.of(12345, "12345")) {
+            assertThat(List.of("user=12345", "user>=12345", "user<12346", "user!=12346"))
+                    .allMatch(condition -> holds(condition, "user", user));
+            assertThat(List.of("user!=12345", "user=12346", "user>12345"))
+                    .noneMatch(condition -> holds(condition, "user", user));
+        }
+        assertThat(holds("free=True", "free", true)).isTrue();
+        assertThat(holds("free!=TRUE", "free", true)).isFalse();
+        assertThat(holds("free=True", "free", "True")).isTrue();
+        assertThat(holds("free=True", "free", "true")).isFalse();
+        assertThat(holds("zip=01234", "zip", 1234)).isTrue();
+        assertThat(holds("price=1.50", "price", "1.50")).isTrue();
+        assertThat(holds("price=1.50", "price", "1.5")).isFalse();
+    }
+
+    @Test
+    void aQuotedOrTypedValueHasOnlyItsOwnType() {
+        for (String text :
+                List.of("free", "12345", "true", "", " a", "=1", "a AND b=c", "say \"hi\"", "c:\\t", "'a'")) {
+            assertThat(holds("f=\"" + text + "\"", "f", text)).as(text).isTrue();
+            assertThat(holds("f!=\"" + text + "\"", "f", text)).as(text).isFalse();
+        }
+        assertThat(holds("f=\"12345\"", "f", 12345)).isFalse();
+        assertThat(holds("f=\"true\"", "f", true)).isFalse();
+        assertThat(holds(Filter.ALL.and("f", "=", 12345), "f", "12345")).isFalse();
+    }
+
+    @Test
+    void aConditionThatSeemsToMeanSomethingElseIsRefused() {
+        for (String condition : List.of(
+                "a==80",
+                "a=>30",
+                "a=<30",
+                "a<>30",
+                "a> 30",
+                "a>30 ",
+                "a>30 AND b=c",
+                "a=x OR y",
+                "a>30 and b = c",
+                "a>30&&b=c",
+                "a=\"x\" AND b=\"y\"",
+                "a=\"x\" or b!=\"y\"",
+                "a=\"x",
+                "a=\"",
+                "a='x'",
+                "a=18446744073709551615")) {
+            assertThatIllegalArgumentException().as(condition).isThrownBy(() -> Filter.ALL.and(condition));
+        }
+        for (String text : List.of("fish and chips", "5\"", "'t Zand", "a=b", "ANDORRA", "x?a=1&b=2")) {
+            assertThat(holds("f=" + text, "f", text)).as(text).isTrue();
+        }
+    }
+
+    @Test
+    void thirtyTwoConditionsAreAllowedHoweverManyReadingsTheyHave() {
+        Filter filter = Filter.ALL;
+        for (int i = 0; i < Filter.MAX_CONDITIONS; i++) {
+            filter = filter.and("f!=" + i);
+        }
+        Filter full = filter;
+        assertThat(holds(full, "f", 32)).isTrue();
+        assertThatThrownBy(() -> full.and("f=x")).isInstanceOf(TooLargeException.class);
+    }
+
+    @Test
+    void numbersAreHeldExactlyOrRefused() {
+        Map<String, Number> held = Map.ofEntries(
+                Map.entry("9007199254740991", 9007199254740991.0),
+                Map.entry("9007199254740992", 9007199254740992L),
+                Map.entry("-9007199254740993", -9007199254740993L),
+                Map.entry("9007199254740993.0", 9007199254740993L),
+                Map.entry("9.007199254740993e15", 9007199254740993L),
+                Map.entry("9223372036854775807", Long.MAX_VALUE),
+                Map.entry("-9223372036854775808", Long.MIN_VALUE),
+                Map.entry("0.1", 0.1),
+                Map.entry("0.10000000000000001", 0.1),
+                Map.entry("0.10000000000000000555", 0.1),
+                Map.entry("0.10000000000000000000", 0.1),
+                Map.entry("6.02e23", 6.02e23),
+                Map.entry("-0", 0.0));
+        held.forEach((text, number) -> {
+            assertThat(FieldValues.number(text)).as(text).isEqualTo(number);
+            assertThat(fields(Attributes.of(Map.of("n", new BigDecimal(text)), false)))
+                    .containsEntry("n", number);
+        });
+        for (String text : List.of(
+                "9223372036854775808",
+                "-9223372036854775809",
+                "-9223372036854775809.0",
+                "18446744073709551615.0",
+                "9007199254740992.5",
+                "1.0000000000000001",
+                "0.12345678901234567890123",
+                "1e999",
+                "1e-999",
+                "1e-99999999999")) {
+            assertThatIllegalArgumentException()
+                    .as(text)
+                    .isThrownBy(() -> FieldValues.number(text))
+                    .withMessageContaining("exactly");
+        }
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Attributes.of(Map.of("n", BigInteger.TWO.pow(64)), false));
+    }
+
+    @Test
+    void everyNumberThatIsPrintedIsReadBack() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int i = 0; i < 100_000; i++) {
+            double any = i < 2098 ? Math.scalb(Double.MIN_VALUE, i) : Double.longBitsToDouble(random.nextLong());
+            for (Number number : List.<Number>of(Double.isFinite(any) ? any : 1, random.nextLong() >> (i % 64))) {
+                Number held = FieldValues.of(number);
+                assertThat(FieldValues.number(held.toString())).isEqualTo(held);
+            }
+        }
+    }
+
+    @Test
+    void longsAndDoublesCompareExactly() {
+        List<byte[]> entries = new ArrayList<>();
+        List<BigDecimal> exact = new ArrayList<>();
+        for (long middle : new long[] {0, 1L << 53, -(1L << 53), 1L << 60, Long.MAX_VALUE}) {
+            for (long whole = middle - 3; whole != middle + 4; whole++) {
+                entries.add(Attributes.of(Map.of("n", whole), false));
+                exact.add(BigDecimal.valueOf(whole));
+                entries.add(OldFieldsTest.asDouble("n", (double) whole));
+                exact.add(new BigDecimal((double) whole));
+            }
+        }
+        for (int i = 0; i < entries.size(); i++) {
+            for (int j = 0; j < entries.size(); j++) {
+                assertThat((int) Math.signum(Attributes.compareValues(entries.get(i), 0, entries.get(j), 0)))
+                        .as("%s and %s", exact.get(i), exact.get(j))
+                        .isEqualTo(exact.get(i).compareTo(exact.get(j)));
+            }
+        }
     }
 
     @Test
@@ -133,6 +278,14 @@ class FieldsTest {
         assertThatThrownBy(() -> Attributes.of(fields, false))
                 .isInstanceOf(TooLargeException.class)
                 .hasMessageContaining(limit);
+    }
+
+    private static boolean holds(String condition, String field, Object value) {
+        return holds(Filter.ALL.and(condition), field, value);
+    }
+
+    private static boolean holds(Filter filter, String field, Object value) {
+        return Filter.of(filter.toWire()).matches(ByteString.copyFrom(Attributes.of(Map.of(field, value), false)));
     }
 
     private static boolean holds(String condition) {

@@ -1,6 +1,8 @@
 package dev.meander.server;
 
 import dev.meander.protocol.Link;
+import dev.meander.protocol.OldFields;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Arrival;
@@ -84,6 +86,11 @@ final class Reception {
         }
         if (request.hasRecovery() && link.version() < leastForRecovery(request, own)) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
+        }
+        if (link.version() < Protocol.SINCE_0_5
+                && services.version().current() >= Protocol.SINCE_0_5
+                && OldFields.mayBeRounded(request.getQuery().getWhere())) {
+            return Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT);
         }
         String reason = request.hasQuery() || request.hasFetch() || request.hasScan() ? whyNoReads : null;
         if (reason != null) {

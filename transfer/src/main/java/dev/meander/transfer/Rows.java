@@ -6,7 +6,7 @@ import com.google.common.base.Utf8;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
-import dev.meander.protocol.Filter;
+import dev.meander.protocol.FieldValues;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
@@ -167,8 +167,7 @@ final class Rows {
                 }
                 given.forEach((name, value) -> {
                     if (value != null && !value.equals(Double.NaN)) {
-                        fields.put(
-                                (String) name, value instanceof Number number ? (Object) number.doubleValue() : value);
+                        fields.put((String) name, value instanceof Number number ? FieldValues.of(number) : value);
                     }
                 });
             } catch (JacksonException e) {
@@ -180,7 +179,7 @@ final class Rows {
             if (column < 0) {
                 note(name, () -> "some or all rows have no column " + Columns.quote(name) + " to make a field of");
             } else if (column < cells.size() && !cells.get(column).isEmpty()) {
-                fields.put(name, Filter.valueOf(requireDecoded(cells.get(column))));
+                fields.put(name, FieldValues.guess(requireDecoded(cells.get(column))));
             }
         }
         return fields;
@@ -194,7 +193,7 @@ final class Rows {
         if (cell.isBlank()) {
             return null;
         }
-        if (!(Filter.valueOf(cell.strip()) instanceof Double seconds)) {
+        if (!(FieldValues.guess(cell.strip()) instanceof Double seconds)) {
             throw new IllegalArgumentException("ttl_s must be a number of seconds, not " + Columns.quote(cell));
         }
         return Duration.ofMillis(Math.round(seconds * 1000));

@@ -11,6 +11,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.FieldValues;
 import dev.meander.protocol.Filter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -46,6 +47,8 @@ public final class WriteFields {
     private @Nullable Map<String, @Nullable Object> fields;
     private @Nullable Double ttlSeconds;
     private boolean ttlIsNull;
+    private boolean valueIsNull;
+    private boolean fieldsAreNull;
     private final List<String> where = new ArrayList<>();
     private @Nullable UnaryOperator<Write> condition;
     private @Nullable MeanderException firstError;
@@ -129,6 +132,12 @@ public final class WriteFields {
     private Write patch(String layer, String id) {
         if (ttlIsNull) {
             throw invalid("a patch cannot take a time to live away; a PUT without ttl_s does");
+        }
+        if (valueIsNull && value == null) {
+            throw invalid("a patch's value cannot be null; give \"\" to empty it, or leave it out to keep it");
+        }
+        if (fieldsAreNull) {
+            throw invalid("a patch's fields cannot be null; give null for each field that is to go, or leave them out");
         }
         Write patch = Write.patch(layer, id);
         patch = lat == null && lon == null ? patch : patch.at(given("lat", lat), given("lon", lon));
@@ -215,6 +224,7 @@ public final class WriteFields {
     /** The write judges the fields, so that a bad one does not stop the reading of a batch. */
     private void readFields(JsonParser json) {
         if (json.currentToken() == JsonToken.VALUE_NULL) {
+            fieldsAreNull = true;
             return;
         }
         expect(json.currentToken() == JsonToken.START_OBJECT, "fields", "an object", json);
@@ -225,7 +235,7 @@ public final class WriteFields {
             Object field = switch (json.nextToken()) {
                 case VALUE_NULL -> null;
                 case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
-                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> json.getDoubleValue();
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> exactNumber(name, json);
                 case VALUE_STRING -> json.getString();
                 default -> List.of();
             };
@@ -236,6 +246,17 @@ public final class WriteFields {
             }
         }
         fields = read;
+    }
+
+    /** Does not throw, since the rest of the object must still be read. */
+    private Number exactNumber(String name, JsonParser json) {
+        try {
+            return FieldValues.number(json.getString());
+        } catch (IllegalArgumentException e) {
+            firstError = Objects.requireNonNullElse(
+                    firstError, invalid("field " + Errors.quote(name) + ": " + e.getMessage()));
+            return 0;
+        }
     }
 
     private void readWhere(JsonParser json) {
@@ -258,6 +279,7 @@ public final class WriteFields {
 
     private void setValue(String name, JsonParser json) {
         if (json.currentToken() == JsonToken.VALUE_NULL) {
+            valueIsNull = true;
             return;
         }
         if (value != null) {

@@ -2,6 +2,7 @@ package dev.meander.server.base;
 
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -25,6 +26,10 @@ public record Caller(
 
     @Override
     public void accept(Message.Builder reply) {
+        if (OldFields.wouldMisread(link, reply)) {
+            accept(Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT).setRelayTo(reply.getRelayTo()));
+            return;
+        }
         arrival.stamp(reply);
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));

@@ -7,6 +7,8 @@ import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.OldFields;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
@@ -76,6 +78,7 @@ public final class WriteService {
                 outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
                 continue;
             }
+            write = services.version().current() < Protocol.SINCE_0_5 ? OldFields.write(write) : write;
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
@@ -170,6 +173,10 @@ public final class WriteService {
             WriteRules.check(write);
         } catch (IllegalArgumentException e) {
             return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
+        }
+        String unfit = OldFields.whyRefused(write, services.version().current());
+        if (unfit != null) {
+            return Wire.failure(Failure.Code.INVALID, unfit);
         }
         if (room.isFull()) {
             return Overload.refuse(

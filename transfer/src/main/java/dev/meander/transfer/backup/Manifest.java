@@ -42,7 +42,9 @@ record Manifest(
         @Nullable Instant finished,
         int slices,
         List<Part.Summary> parts) {
-    private static final int FORMAT = 1;
+    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. */
+    private static final int FORMAT = 2;
+
     private static final JsonMapper JSON = new JsonMapper();
     private static final byte[] END = "}\n".getBytes(UTF_8);
 
@@ -69,9 +71,10 @@ record Manifest(
             throw new IllegalArgumentException(file + " is damaged, or is not the manifest of a backup");
         }
         JsonNode body = JSON.readTree(bytes).path("backup");
-        if (body.path("format").asInt() != FORMAT) {
+        int format = body.path("format").asInt();
+        if (format < 1 || format > FORMAT) {
             throw new IllegalArgumentException(
-                    file + " has format " + body.path("format") + ", and this release reads only " + FORMAT);
+                    file + " has format " + body.path("format") + ", and this release reads only 1 to " + FORMAT);
         }
         Manifest manifest = JSON.treeToValue(body, Manifest.class);
         if (!manifest.share.equals(share)) {
