@@ -94,6 +94,7 @@ public final class RecoveryService {
             case DISCARD ->
                 ifObeyed(request, reply, () -> {
                     request.getDiscard().getRevivedList().forEach(services.map()::learn);
+                    request.getDiscard().getServersList().forEach(services.map()::learn);
                     lent.clear();
                     replicas.discardSealed(done);
                 });

@@ -218,6 +218,7 @@ final class Surveyor {
             SavedState saved = SavedState.read(contents, services.loop().random());
             Shelf shelf = Shelf.of(setAside, folder, saved);
             long cluster = saved.node().getCluster();
+            survey.addSetAside(saved.node().getNode());
             for (ReplicaRecord record : saved.replicas()) {
                 Found found = describe(record, shelf, spans);
                 if (found.copy.getPartsCount() > 0) {

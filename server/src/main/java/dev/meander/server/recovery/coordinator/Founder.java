@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Copy;
@@ -79,6 +80,9 @@ final class Founder {
         Multimap<Long, Revive.Builder> ground = LinkedListMultimap.create();
         Multimap<Long, Revive.Builder> others = LinkedListMultimap.create();
         RecoveryRequest.Discard.Builder discard = RecoveryRequest.Discard.newBuilder();
+        if (census.allKnow(Protocol.SINCE_0_5)) {
+            discard.addAllServers(session.map.servers());
+        }
         for (Plan.Revival revival : plan.revivals()) {
             RangeKind kind = RangeKind.of(revival.span().start());
             // The servers' maps together know all that a copy of the roster does, and what has happened since.

@@ -15,7 +15,6 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
-import dev.meander.server.lease.MembershipLease;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Copy;
@@ -59,8 +58,6 @@ public final class Recovery {
     private static final long PATIENCE_NANOS = 60 * Session.SECOND;
     /** Servers that are asked whether they can reach one that this process cannot. */
     private static final int WITNESSES = 5;
-    /** Above any revision that the roster gives out, so that no later record takes its place. */
-    private static final long FINAL_REVISION = 1L << 62;
 
     private final Session session;
     private final Census.Taker surveys;
@@ -68,6 +65,7 @@ public final class Recovery {
     private final Consumer<String> progress;
     private final Report report;
     private final Looks looks;
+    private final GivenUpDisks givenUp;
 
     /**
      * @param cluster the one that the seeds must be of, or 0 for any
@@ -88,6 +86,7 @@ public final class Recovery {
         this.progress = progress;
         this.report = new Report(session);
         this.looks = new Looks(session, store);
+        this.givenUp = new GivenUpDisks(session);
     }
 
     /**
@@ -253,33 +252,30 @@ public final class Recovery {
                                 : session.ask(answer.getKey(), request);
                     });
                 })
+                .thenRun(() -> givenUp.fenced(census))
                 .thenCompose(_ -> dismissReturned(census))
-                .thenCompose(_ -> CompletableFuture.allOf(awaitReturn(session.loop.nanos()), outwaitCutOff(census)))
-                .thenCompose(_ -> plan(state.plan.lost(), session.loop.nanos()))
-                .thenCompose(next -> {
-                    requireNotOvertaken(census, next.census);
-                    report.examined(next.census, next.plan, false);
-                    if (!stands(state, next)) {
-                        return fence(next, consent);
-                    }
-                    consent.require(next.census, next.plan);
-                    return completedFuture(next);
-                });
+                .thenCompose(_ -> awaitReturn(session.loop.nanos()))
+                .thenCompose(_ -> settle(state, consent));
     }
 
-    /** Servers that are given up, by this run or an interrupted one, may be running: see {@link MembershipLease}. */
-    private CompletableFuture<Void> outwaitCutOff(Census census) {
-        List<Server> servers = session.map.servers();
-        Set<Long> answering = census.everyone().keySet();
-        long silent = servers.stream()
-                .filter(server -> server.getRevision() == FINAL_REVISION && !answering.contains(server.getId()))
-                .count();
-        // Of the disks that have had one name, a server counts only one.
-        long names = servers.stream().map(Server::getName).distinct().count();
-        int terms = silent < MembershipLease.WHOLE_RANGE ? 1 : MembershipLease.WHOLE_LEAD_TERMS;
-        return silent < 2 || names <= MembershipLease.SMALL_CLUSTER
-                ? completedFuture(null)
-                : session.sleep((long) (census.most(Survey::getPatienceMs) * 1e6 * terms * Clocks.DRIFT));
+    /** Surveys again after a fence, and once more if it has had to wait for servers that may be cut off. */
+    private CompletableFuture<State> settle(State fenced, Consent consent) {
+        return plan(fenced.plan.lost(), session.loop.nanos()).thenCompose(next -> {
+            requireNotOvertaken(fenced.census, next.census);
+            report.examined(next.census, next.plan, false);
+            if (!stands(fenced, next)) {
+                return fence(next, consent);
+            }
+            consent.require(next.census, next.plan);
+            long remainingNanos = givenUp.remainingNanos(next.census);
+            if (remainingNanos > 0) {
+                progress.accept("Waiting " + Math.ceilDiv(remainingNanos, Session.SECOND)
+                        + " s, until servers that are only cut off have stopped");
+                return session.sleep(remainingNanos).thenCompose(_ -> settle(fenced, consent));
+            }
+            givenUp.markStopped();
+            return completedFuture(next);
+        });
     }
 
     private boolean stands(State fenced, State next) {
@@ -338,12 +334,7 @@ public final class Recovery {
     }
 
     private Fence.Builder fenceFor(State state) {
-        for (long node : state.plan.givenUp()) {
-            session.map.learn(requireNonNull(session.map.server(node)).toBuilder()
-                    .setState(Server.State.GONE)
-                    .setRevision(FINAL_REVISION)
-                    .build());
-        }
+        state.plan.givenUp().forEach(givenUp::giveUp);
         // Empty servers cannot join by themselves while the control range is down.
         state.census
                 .answers()
